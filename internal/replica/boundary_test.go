@@ -91,7 +91,7 @@ func TestBranchesThatMeetAcrossTheEndOfAnEpochHalt(t *testing.T) {
 				return m
 			}
 			w.startAll()
-			w.member(7).compare(readCommit(third)) // As from its log.
+			w.member(7).forks.compare(readCommit(third)) // As from its log.
 			w.run(time.Second)
 			for _, m := range w.members[1:6] {
 				if w.start(m.id); m.last.Phase != Halted || m.head.Header.Epoch != 1 {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
@@ -13,8 +14,10 @@ import (
 // maxUnfinal is how many blocks a controller may make on its way to a target before catching up would be quicker.
 const maxUnfinal = 3 * consensus.Reach
 
-// recovery is catch-up, in both directions, and the wait for an epoch's last blocks.
-type recovery struct {
+// catchingUp is catch-up, in both directions, and the wait for an epoch's last blocks.
+type catchingUp struct {
+	*shared
+
 	server   *catchup.Server
 	follower *catchup.Follower
 	// wanted is the follower's target.
@@ -30,16 +33,16 @@ type recovery struct {
 }
 
 // behind reports whether the controller is too far back to follow the log block by block.
-func (r *Replica) behind() bool { return r.recovery.follower.Active() || !r.core.Base().Checked() }
+func (c *catchingUp) behind() bool { return c.follower.Active() || !c.core.Base().Checked() }
 
 // hurrying reports whether a checkpoint had better wait, because the controller has just started and is catching up.
 // The driver asks again.
-func (r *Replica) hurrying() bool { return r.behind() && r.awake < 3*startPatience }
+func (c *catchingUp) hurrying() bool { return c.behind() && c.awake < 3*startPatience }
 
 // catchUp drives the follower. The core fetches a few missing blocks by itself; the follower takes
 // over when there are many, or the core gets nowhere.
 func (r *Replica) catchUp() {
-	c := &r.recovery
+	c := &r.catchingUp
 	base := r.core.Base()
 	certificate, target := r.core.Target()
 	// A controller that has blocks to check is slow, not stuck.
@@ -57,7 +60,7 @@ func (r *Replica) catchUp() {
 		made = min(newest.Header.Height, made+maxUnfinal)
 	}
 	far := !base.Checked() || target.Height > made+consensus.Reach || r.awake-c.moved > patience
-	if end := r.missedEnd(); end != nil {
+	if end := r.catchingUp.missedEnd(); end != nil {
 		c.follower.WantFrom(r.now, r.roster(), r.lineage.At(end.header.Epoch), end.header, end.Certificate)
 	} else if far && (target != c.wanted || !c.follower.Active()) {
 		header := base.Header
@@ -76,12 +79,12 @@ func (r *Replica) catchUp() {
 
 // missedEnd returns the last block of the epoch before this one, if the head is of that epoch and blocks may yet lead there.
 // They cannot cross to the next epoch, so any later target takes a transfer.
-func (r *Replica) missedEnd() *certified {
-	c, epoch := &r.recovery, r.head.Header.Epoch
-	if epoch+1 != r.roster().Epoch || c.follower.Leaping() {
+func (c *catchingUp) missedEnd() *certified {
+	epoch := c.head.Header.Epoch
+	if epoch+1 != c.roster().Epoch || c.follower.Leaping() {
 		return nil
 	}
-	if end := readCommit(r.lineage.End(epoch)); end != nil && !c.wanted.After(end.header.Mark()) {
+	if end := readCommit(c.lineage.End(epoch)); end != nil && !c.wanted.After(end.header.Mark()) {
 		return end
 	}
 	return nil
@@ -89,17 +92,17 @@ func (r *Replica) missedEnd() *certified {
 
 func (r *Replica) follow(out catchup.Output) {
 	for _, request := range out.Requests {
-		r.showHead(r.peer(request.To))
+		r.forks.showHead(r.peers.of(request.To))
 		r.sendTo(request.To, catchupMessage(request.Request))
 	}
 	for _, job := range out.Jobs {
 		r.start(Normal, func() finished {
 			result := job()
-			return func(r *Replica) { r.recovery.follower.Done(r.now, result) }
+			return func(r *Replica) { r.catchingUp.follower.Done(r.now, result) }
 		})
 	}
 	for _, o := range out.Offences {
-		r.offence(o.Member, o.Err)
+		r.peers.offence(o.Member, o.Err)
 	}
 	r.wakeAt(out.Wake)
 	if out.Advance != nil {
@@ -116,14 +119,14 @@ func (r *Replica) advance(a *catchup.Advance) {
 	head := a.Head
 	r.haltIfTooOld(head.View.Rules().Within(r.chain.checker.Rules))
 	ended := head.Header.Epoch != r.roster().Epoch
-	if ended && (a.Blocks == nil || r.missedEnd() == nil) || r.halted() {
+	if ended && (a.Blocks == nil || r.catchingUp.missedEnd() == nil) || r.halted() {
 		return
 	}
 	for _, b := range a.Blocks {
-		r.store(&pb.Record{Kind: &pb.Record_Block{Block: b}})
+		r.disk.store(&pb.Record{Kind: &pb.Record_Block{Block: b}})
 	}
 	if a.Blocks != nil {
-		r.store(&pb.Record{Kind: &pb.Record_Commit{Commit: head.Certificate}})
+		r.disk.store(&pb.Record{Kind: &pb.Record_Commit{Commit: head.Certificate}})
 	} else {
 		r.disk.unsaved, r.disk.saving = true, false
 		r.core.Suspend()
@@ -141,13 +144,15 @@ func (r *Replica) advance(a *catchup.Advance) {
 }
 
 // serve answers a peer that is catching up, behind this controller's own votes.
-func (r *Replica) serve(to ident.Member, request *pb.CatchupRequest) {
-	job := r.recovery.server.Serve(r.now, to, request)
+func (c *catchingUp) serve(to ident.Member, request *pb.CatchupRequest) {
+	job := c.server.Serve(c.now, to, request)
 	if job == nil {
 		return
 	}
-	r.start(Normal, func() finished {
+	c.start(Normal, func() finished {
 		m := &pb.PeerMessage{Kind: &pb.PeerMessage_CatchupReply{CatchupReply: job()}}
-		return func(r *Replica) { r.sendBulk([]ident.Member{to}, m) }
+		return func(r *Replica) { r.peers.sendBulk([]ident.Member{to}, m) }
 	})
 }
+
+func (c *catchingUp) newestKnown() *cert.Lineage { return cmp.Or(c.next, c.lineage) }

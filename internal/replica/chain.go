@@ -39,6 +39,8 @@ func emptyBlock(v *view.View) applied { return applied{view: v} }
 
 // chain tracks the making and checking of blocks.
 type chain struct {
+	*shared
+
 	checker *derive.Checker
 	// whole holds the entries of the unchecked blocks that came whole.
 	whole map[ident.Hash][]*derive.Parcel
@@ -57,7 +59,7 @@ type chain struct {
 // makeBlocks goes on with the next block, and has signatures checked for those after it.
 func (r *Replica) makeBlocks() {
 	c := &r.chain
-	if r.behind() {
+	if r.catchingUp.behind() {
 		c.checker.Clear()
 		return
 	}
@@ -75,7 +77,7 @@ func (r *Replica) makeBlocks() {
 
 // checked takes a check of peers' batches that has run.
 func (r *Replica) checked(job *derive.Job) {
-	r.chargeFlaws(r.chain.checker.Done(job))
+	r.charges.flaws(r.chain.checker.Done(job))
 	for p := range job.Verified() {
 		r.countLoad(p)
 	}
@@ -85,7 +87,7 @@ func (r *Replica) checked(job *derive.Job) {
 			if e.Report != nil {
 				carried = append(carried, Carried{e.Report.Switch, e.Report.Position})
 			} else if e.Kind == evidence.KindProof {
-				r.heedProof(e)
+				r.charges.heedProof(e)
 			}
 		}
 	}
@@ -101,7 +103,7 @@ func (r *Replica) checkWhole() bool {
 		return !slices.ContainsFunc(unchecked, func(n *node) bool { return n.Hash == hash })
 	})
 	for _, n := range unchecked[:min(len(unchecked), lookAhead)] {
-		if !r.canJudge(n) {
+		if !r.chain.canJudge(n) {
 			break
 		}
 		parcels, known := c.whole[n.Hash]
@@ -196,16 +198,16 @@ func (r *Replica) publish(c Commit) {
 		r.chain.ages.Missed(c.Head.Header.Time)
 	}
 	if replanned || c.CaughtUp {
-		r.followDrains()
+		r.chain.followDrains()
 	}
-	r.syncHead()
+	r.display.syncHead()
 	if c.CaughtUp {
 		r.home.Jump(c.Head.View)
 	} else {
 		r.home.Commit(c.Head.View, c.Switches)
 	}
 	c.Kept = catchup.Keep(c.Head.Finals(c.Blocks))
-	r.recovery.server.Add(r.now, c.Kept, c.Head)
+	r.catchingUp.server.Add(r.now, c.Kept, c.Head)
 	r.charges.remember(r.now, c.Head.View)
 	if c.CaughtUp && !shown {
 		c.Head = c.Head.Certified(r.lineage)
@@ -221,9 +223,40 @@ func (r *Replica) publish(c Commit) {
 // reached notes that the head has moved to a new certificate.
 func (r *Replica) reached() {
 	r.chain.committed = r.now
-	r.recovery.moved = r.awake
-	r.retryCharges()
+	r.catchingUp.moved = r.awake
+	r.charges.retry()
 	if !r.head.Header.NextRoster.IsZero() {
 		r.endEpoch()
 	}
+}
+
+// wall returns the time of day that blocks are dated and judged by.
+func (c *chain) wall() time.Time {
+	return c.clock.Read(c.now, c.timeOfDay(), c.head.Header.Time)
+}
+
+// followDrains tells the clock of the head's drains.
+func (c *chain) followDrains() {
+	var ends []int64
+	for _, d := range c.head.View.Plan().Drains() {
+		ends = append(ends, d.Until)
+	}
+	c.clock.SetEnds(ends, c.head.Header.Time, c.ages.Young(c.head.Header.Time))
+}
+
+// canJudge reports whether a block that came whole is under rules that the controller knows. One that is not may be
+// a liar's until it is locked, and an honest controller's in any case, so nobody is blamed for it.
+func (c *chain) canJudge(n *node) bool {
+	entries := n.Block.Entries
+	if len(entries) == 0 || len(entries[0]) == 0 || evidence.Kind(entries[0][0]) != evidence.KindRules {
+		return true
+	}
+	move, err := evidence.Parse(entries[0])
+	if err != nil {
+		return true
+	}
+	if err = move.Rules().Within(c.checker.Rules); n.Locked() {
+		c.haltIfTooOld(err)
+	}
+	return err == nil
 }

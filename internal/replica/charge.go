@@ -22,6 +22,9 @@ const viewLife = time.Second
 
 // charges holds what it takes to turn lies into proofs.
 type charges struct {
+	*shared
+	peers *peers
+
 	// views holds the recent final views, oldest first.
 	views []datedView
 	// waiting holds, for each peer, one bad entry under a version that is not final here yet.
@@ -51,11 +54,11 @@ func (c *charges) remember(now time.Time, v *view.View) {
 }
 
 // views implements derive.Views.
-type views struct{ *Replica }
+type views struct{ *charges }
 
 func (v views) Head() *view.View { return v.head.View }
 
-func (v views) Named(b *pb.Batch) *view.View { return v.charges.named(b) }
+func (v views) Named(b *pb.Batch) *view.View { return v.named(b) }
 
 // at returns the view of a version, or nil.
 func (c *charges) at(version uint64) *view.View {
@@ -77,52 +80,52 @@ func (c *charges) named(b *pb.Batch) *view.View {
 
 // invented reports whether a batch names a root that was never final, which an honest owner does not, however late it is.
 // Only within an epoch, as a recovery gives versions new roots.
-func (r *Replica) invented(s suspicion) bool {
-	epoch, version := r.roster().Epoch, s.Batch.Version
-	if s.Epoch != epoch || r.head.Header.Epoch != epoch {
+func (c *charges) invented(s suspicion) bool {
+	epoch, version := c.roster().Epoch, s.Batch.Version
+	if s.Epoch != epoch || c.head.Header.Epoch != epoch {
 		return false
 	}
-	if version > r.head.View.Version() {
-		return r.status.Confirmed.After(s.since)
+	if version > c.head.View.Version() {
+		return c.status.Confirmed.After(s.since)
 	}
-	v := r.charges.at(version)
-	return v != nil && v.Plan().Roster().Epoch == epoch && r.charges.named(s.Batch) == nil
+	v := c.at(version)
+	return v != nil && v.Plan().Roster().Epoch == epoch && c.named(s.Batch) == nil
 }
 
-// chargeFlaws deals with the entries of peers' batches that were refused.
-func (r *Replica) chargeFlaws(flaws []derive.Flaw) {
+// flaws deals with the entries of peers' batches that were refused.
+func (c *charges) flaws(flaws []derive.Flaw) {
 	for _, f := range flaws {
 		switch owner := ident.Member(f.Batch.Member); {
-		case owner == r.self.ID:
+		case owner == c.self.ID:
 			continue
 		case f.Certain:
-			r.invalidEntry(owner, f)
+			c.peers.invalidEntry(owner, f)
 		case f.Wasted > 0:
-			r.account(owner).Charge(r.awake, police.Doubting(f.Wasted))
+			c.peers.account(owner).Charge(c.awake, police.Doubting(f.Wasted))
 		}
-		r.charge(suspicion{f, r.now})
+		c.charge(suspicion{f, c.now})
 	}
 }
 
 // charge records a flaw that is not certain, and proves what it can of any, under the view that its batch names.
-func (r *Replica) charge(s suspicion) {
-	c, owner := &r.charges, ident.Member(s.Batch.Member)
-	early := s.Batch.Version > r.head.View.Version() && r.now.Sub(s.since) < viewLife
+func (c *charges) charge(s suspicion) {
+	owner := ident.Member(s.Batch.Member)
+	early := s.Batch.Version > c.head.View.Version() && c.now.Sub(s.since) < viewLife
 	switch {
-	case !s.Certain && r.invented(s):
+	case !s.Certain && c.invented(s):
 		s.Err = fmt.Errorf("its batch names a false root for version %d: %w", s.Batch.Version, s.Err)
-		r.invalidEntry(owner, s.Flaw)
+		c.peers.invalidEntry(owner, s.Flaw)
 		s.Certain = true // No later rules can excuse an unknown kind.
 	case early && !slices.ContainsFunc(c.waiting, func(o suspicion) bool { return o.Batch.Member == s.Batch.Member }):
 		c.waiting = append(c.waiting, s)
 		return
 	case !s.Certain:
-		r.doubt(owner, fmt.Errorf("it sent an entry under an old root, or one that had yet to come: %w", s.Err))
+		c.doubt(owner, fmt.Errorf("it sent an entry under an old root, or one that had yet to come: %w", s.Err))
 	}
-	if named := c.named(s.Batch); (named != nil || s.Certain) && !r.convicted(owner) && !slices.Contains(c.proving, owner) {
-		at := cmp.Or(named, r.head.View) // A malformed entry is a lie under any root.
+	if named := c.named(s.Batch); (named != nil || s.Certain) && !c.convicted(owner) && !slices.Contains(c.proving, owner) {
+		at := cmp.Or(named, c.head.View) // A malformed entry is a lie under any root.
 		c.proving = append(c.proving, owner)
-		r.start(Normal, func() finished {
+		c.start(Normal, func() finished {
 			proof, err := accuse.BadBatch(at, s.Batch, s.Suspects...)
 			return func(r *Replica) {
 				c.proving = slices.DeleteFunc(c.proving, func(m ident.Member) bool { return m == owner })
@@ -134,44 +137,38 @@ func (r *Replica) charge(s suspicion) {
 	}
 }
 
-// retryCharges takes up the suspicions whose versions have arrived, or never will.
-func (r *Replica) retryCharges() {
-	waiting := r.charges.waiting
-	r.charges.waiting = nil
+// retry takes up the suspicions whose versions have arrived, or never will.
+func (c *charges) retry() {
+	waiting := c.waiting
+	c.waiting = nil
 	for _, s := range waiting {
-		r.charge(s)
+		c.charge(s)
 	}
 }
 
-// chargeRivals deals with two cuts that the leader signed for one height.
-func (r *Replica) chargeRivals(a, b *pb.Block) {
-	r.prove(accuse.DoubleProposal(a, b))
-	if h, err := cert.ParseHeader(a.Header); err == nil && h.Proposer != r.self.ID {
-		r.offence(h.Proposer, fmt.Errorf("it signed two rival cuts in term %d", h.Term))
+// rivals deals with two cuts that the leader signed for one height.
+func (c *charges) rivals(a, b *pb.Block) {
+	c.prove(accuse.DoubleProposal(a, b))
+	if h, err := cert.ParseHeader(a.Header); err == nil && h.Proposer != c.self.ID {
+		c.peers.offence(h.Proposer, fmt.Errorf("it signed two rival cuts in term %d", h.Term))
 	}
 }
 
-// chargeLies deals with all that the core holds against its peers.
-func (r *Replica) chargeLies(out *consensus.Output[applied]) {
+// lies deals with all that the core holds against its peers.
+func (c *charges) lies(out *consensus.Output[applied]) {
 	for _, o := range out.Offences {
-		r.offence(o.Member, o.Err)
+		c.peers.offence(o.Member, o.Err)
 	}
 	for _, pair := range out.DoubleVotes {
-		r.prove(accuse.DoubleVote(pair[0], pair[1]))
-		r.offence(ident.Member(pair[0].Member), fmt.Errorf("it voted for two blocks at height %d of term %d", pair[0].Height, pair[0].Term))
+		c.prove(accuse.DoubleVote(pair[0], pair[1]))
+		c.peers.offence(ident.Member(pair[0].Member), fmt.Errorf("it voted for two blocks at height %d of term %d", pair[0].Height, pair[0].Term))
 	}
 }
 
 // heedProof takes a verified proof from a peer's lane. It may not commit while the liar leads, and the controller may never have
 // been shown the lie itself. So it gives that leader no time, for as long as the proof should take.
-func (r *Replica) heedProof(proof *evidence.Entry) {
-	if liar, err := accuse.Accused(proof); err == nil && liar != r.self.ID && r.head.View.Screen(proof) == nil {
-		r.peer(liar).exposedUntil = r.awake + r.limits.Promise
+func (c *charges) heedProof(proof *evidence.Entry) {
+	if liar, err := accuse.Accused(proof); err == nil && liar != c.self.ID && c.head.View.Screen(proof) == nil {
+		c.peers.of(liar).exposedUntil = c.awake + c.limits.Promise
 	}
-}
-
-// prove sends a proof to the log. The home refuses it if it shows no lie, or the liar is convicted already.
-func (r *Replica) prove(proof *evidence.Entry) {
-	_ = r.home.Submit(r.awake, proof)
-	r.wakeAt(r.now)
 }

@@ -9,24 +9,24 @@ import (
 // votes until it has the order's whole decision, so the members show each other what they have of it until the epoch has a block.
 
 // withWords returns the lineage with the words that peers have shown. Those are not stored: peers show them again.
-func (r *Replica) withWords() *cert.Lineage {
-	if r.words == nil || r.words.Roster() != r.roster() {
-		return r.lineage
+func (o *recoveryOrder) withWords() *cert.Lineage {
+	if o.words == nil || o.words.Roster() != o.roster() {
+		return o.lineage
 	}
-	return r.words
+	return o.words
 }
 
 // undecided reports whether the epoch is an order that may yet be withdrawn, for all that this controller knows.
-func (r *Replica) undecided() bool { return !r.withWords().Decided() && r.unbegun() }
+func (o *recoveryOrder) undecided() bool { return !o.withWords().Decided() && o.unbegun() }
 
-func (r *Replica) showDecision() {
-	if d := r.withWords().Decision(); d != nil && r.unbegun() {
-		r.send(r.core.Others(), &pb.PeerMessage{Kind: &pb.PeerMessage_EpochNews{EpochNews: &pb.EpochNews{Decision: d}}})
+func (o *recoveryOrder) showDecision() {
+	if d := o.withWords().Decision(); d != nil && o.unbegun() {
+		o.send(o.core.Others(), &pb.PeerMessage{Kind: &pb.PeerMessage_EpochNews{EpochNews: &pb.EpochNews{Decision: d}}})
 	}
 }
 
-func (r *Replica) onDecision(d *pb.OrderDecision) {
-	if d != nil && r.undecided() {
-		r.words = r.withWords().Decide(d)
+func (o *recoveryOrder) onDecision(d *pb.OrderDecision) {
+	if d != nil && o.undecided() {
+		o.words = o.withWords().Decide(d)
 	}
 }

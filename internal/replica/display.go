@@ -26,6 +26,13 @@ const startPatience = time.Second
 //
 // That disk may be an old copy. So a start shows nothing until it is fresh, or has stopped getting nearer to that.
 type display struct {
+	*shared
+	chain      *chain
+	disk       *disk
+	meetings   *meetings
+	peers      *peers
+	catchingUp *catchingUp
+
 	// syncing lists the heads that are on their way to the disk, and stored is the newest that is there.
 	syncing []syncingHead
 	stored  durable.Place
@@ -55,100 +62,112 @@ type reach struct {
 }
 
 // syncHead asks for the sync that makes a new head durable. The records that lead to it have been stored.
-func (r *Replica) syncHead() {
-	if d := &r.display; r.head.Place() != d.stored {
-		r.disk.sync, d.syncing = true, append(d.syncing, syncingHead{r.head.Place(), r.disk.asked + 1})
+func (d *display) syncHead() {
+	if d.head.Place() != d.stored {
+		d.disk.sync, d.syncing = true, append(d.syncing, syncingHead{d.head.Place(), d.disk.asked + 1})
 	}
 }
 
-func (r *Replica) announceStored() {
-	at := r.display.stored
-	r.send(r.core.Others(), &pb.PeerMessage{Kind: &pb.PeerMessage_Stored{Stored: &pb.Stored{Epoch: at.Epoch, Height: at.Height}}})
+func (d *display) announceStored() {
+	at := d.stored
+	d.send(d.core.Others(), &pb.PeerMessage{Kind: &pb.PeerMessage_Stored{Stored: &pb.Stored{Epoch: at.Epoch, Height: at.Height}}})
 }
 
 // followDisk takes note of the heads that have reached the disk. The log does not lead to one that rests on an unsaved transfer.
-func (r *Replica) followDisk() {
-	d, n := &r.display, 0
-	for !r.disk.unsaved && n < len(d.syncing) && d.syncing[n].sync <= r.disk.done {
+func (d *display) followDisk() {
+	n := 0
+	for !d.disk.unsaved && n < len(d.syncing) && d.syncing[n].sync <= d.disk.done {
 		n++
 	}
 	if n > 0 {
 		d.stored = d.syncing[n-1].Place
 		d.syncing = slices.Delete(d.syncing, 0, n)
-		r.announceStored()
+		d.announceStored()
 	}
 }
 
 // backedPlace returns the newest place that is on this controller's disk, and on a quorum's.
-func (r *Replica) backedPlace() durable.Place {
-	own, claims := r.display.stored, make([]durable.Place, 0, cert.MaxMembers)
-	if r.member() {
+func (d *display) backedPlace() durable.Place {
+	own, claims := d.stored, make([]durable.Place, 0, cert.MaxMembers)
+	if d.member() {
 		claims = append(claims, own)
 	}
-	for _, id := range r.core.Others() {
-		claims = append(claims, r.peer(id).stored)
+	for _, id := range d.core.Others() {
+		claims = append(claims, d.peers.of(id).stored)
 	}
 	slices.SortFunc(claims, durable.Place.Compare)
-	return slices.MinFunc([]durable.Place{own, claims[len(claims)-r.roster().Quorum()]}, durable.Place.Compare)
+	return slices.MinFunc([]durable.Place{own, claims[len(claims)-d.roster().Quorum()]}, durable.Place.Compare)
 }
 
 // confirm says until when the controller is fresh, and takes writes. What the pings confirm of the head holds for
 // readers only once that is backed. Writers need not wait for that, unless their receipts have stopped coming.
-func (r *Replica) confirm(backed durable.Place) {
-	d, s := &r.display, &r.status
-	if !r.core.Voting() {
+func (d *display) confirm(backed durable.Place) {
+	s := &d.status
+	if !d.core.Voting() {
 		s.FreshUntil, s.WritableUntil = time.Time{}, time.Time{}
 		return
 	}
-	at := r.peers.freshness.Confirmed(r.head.Header.Mark(), r.chain.committed, r.roster().Quorum())
-	head := confirmation{at, at.Add(r.limits.Promise)}
+	at := d.peers.freshness.Confirmed(d.head.Header.Mark(), d.chain.committed, d.roster().Quorum())
+	head := confirmation{at, at.Add(d.limits.Promise)}
 	d.confirmed = d.backlog.confirm(head, d.confirmed, backed)
 	if s.WritableUntil = head.until; d.unbacked.Compare(backed) <= 0 {
 		s.FreshUntil, d.unbacked = d.confirmed.until, durable.Place{}
 	}
-	if r.now.Before(s.FreshUntil) {
+	if d.now.Before(s.FreshUntil) {
 		s.Confirmed = d.confirmed.at // It releases barriers. One that is too old to make the controller fresh may be of versions that are not shown.
 	}
-	if len(d.backlog) > 0 && r.now.Sub(d.backlog[0].finalAt) > 2*r.limits.Promise {
+	if len(d.backlog) > 0 && d.now.Sub(d.backlog[0].finalAt) > 2*d.limits.Promise {
 		s.WritableUntil = time.Time{}
 	}
 }
 
 // show lets go of the commits that have waited enough.
-func (r *Replica) show() {
-	r.followDisk()
-	d, s, backed := &r.display, &r.status, r.backedPlace()
-	returning := r.returning()
-	withholds := r.halted() || returning
+func (d *display) show() {
+	d.followDisk()
+	s, backed := &d.status, d.backedPlace()
+	returning := d.meetings.returning()
+	withholds := d.halted() || returning
 	if withholds {
 		backed = durable.Place{}
 	}
 	if !returning {
-		r.confirm(backed)
+		d.confirm(backed)
 	}
-	if d.open = d.open || r.now.Before(s.FreshUntil) || r.startHasStalled(); !d.open {
+	if d.open = d.open || d.now.Before(s.FreshUntil) || d.startHasStalled(); !d.open {
 		d.backlog.skip(backed)
 		return
 	}
-	if r.core.Voting() && r.now.Before(d.confirmed.until) {
-		r.out.Shown = d.backlog.give(readers, backed)
-		r.wakeAt(d.confirmed.until)
-	} else if r.out.Shown = d.backlog.give(readers, d.stored); r.out.Shown != nil {
-		d.unbacked = r.out.Shown[len(r.out.Shown)-1].Head.Place()
+	if d.core.Voting() && d.now.Before(d.confirmed.until) {
+		d.out.Shown = d.backlog.give(readers, backed)
+		d.wakeAt(d.confirmed.until)
+	} else if d.out.Shown = d.backlog.give(readers, d.stored); d.out.Shown != nil {
+		d.unbacked = d.out.Shown[len(d.out.Shown)-1].Head.Place()
 	}
 	saved := backed
-	if !withholds && r.now.Before(s.FreshUntil) {
-		saved = r.head.Place()
+	if !withholds && d.now.Before(s.FreshUntil) {
+		saved = d.head.Place()
 	}
-	r.out.Saved = d.backlog.give(switches, saved)
+	d.out.Saved = d.backlog.give(switches, saved)
 	d.backlog.drop(backed)
 }
 
-func (r *Replica) startHasStalled() bool {
-	d, progress := &r.display, r.recovery.follower.Progress()
-	_, target := r.core.Target()
-	if now := (reach{target, progress.Have, progress.Done}); now != d.reach && (r.behind() || r.disk.unsaved) {
-		d.reach, d.gained = now, r.awake
+func (d *display) startHasStalled() bool {
+	progress := d.catchingUp.follower.Progress()
+	_, target := d.core.Target()
+	if now := (reach{target, progress.Have, progress.Done}); now != d.reach && (d.catchingUp.behind() || d.disk.unsaved) {
+		d.reach, d.gained = now, d.awake
 	}
-	return r.awake-d.gained >= startPatience
+	return d.awake-d.gained >= startPatience
+}
+
+// showLife has the controller say something to everyone several times in a heartbeat. Under load it does so anyway.
+func (d *display) showLife() {
+	others, every := len(d.core.Others()), d.peers.breath()
+	if slices.ContainsFunc(d.out.Send, func(e Envelope) bool { return len(e.To) == others && !e.Bulk }) {
+		d.peers.spoke = d.awake
+	} else if d.awake-d.peers.spoke >= every {
+		d.peers.spoke = d.awake
+		d.announceStored()
+	}
+	d.wakeWhen(d.peers.spoke + every)
 }

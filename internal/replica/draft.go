@@ -107,3 +107,16 @@ func (r *Replica) finishDrafts(last *draft) {
 		}
 	}
 }
+
+// shunIfOverdue casts no more votes in a block's term, unless others certify it, if it has a change of the plan whose time has run out.
+func (r *Replica) shunIfOverdue(h *cert.Header, due int64) {
+	if due == 0 || h.Term != r.core.Term() {
+		return
+	}
+	r.followTerm()
+	w := &r.monitor
+	if w.changed = max(w.changed, h.Height); r.chain.ages.Overdue(r.now, r.timeOfDay(), due) {
+		w.shunned = w.changed
+		r.core.Abstain(true)
+	}
+}

@@ -59,7 +59,7 @@ func (r *Replica) fillLane() {
 		}
 		return applied
 	})
-	for !r.behind() && r.home.Len() > 0 {
+	for !r.catchingUp.behind() && r.home.Len() > 0 {
 		entries, length := r.home.Fill(r.lanes.Room(lanes.BlockLength))
 		if entries == nil {
 			break

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 
@@ -28,7 +27,8 @@ func (r *Replica) startEpoch(memory consensus.Memory) {
 		r.core = consensus.New[applied](r.self, roster, anchor, nil, memory)
 	}
 	r.setLimits()
-	r.monitor, r.order, r.lanes = monitor{judge: pace.NewJudge(roster.N(), roster.F())}, order{}, nil
+	r.order, r.lanes = order{}, nil
+	r.monitor = monitor{shared: &r.shared, chain: &r.chain, order: &r.order, peers: &r.peers, restart: &r.restart, judge: pace.NewJudge(roster.N(), roster.F())}
 	r.chain.checker.Clear()
 	r.home.Restart()
 	r.beginTerm()
@@ -36,9 +36,9 @@ func (r *Replica) startEpoch(memory consensus.Memory) {
 
 // endEpoch moves on from a head that ends the epoch.
 func (r *Replica) endEpoch() {
-	if r.recovery.next == nil {
+	if r.catchingUp.next == nil {
 		var err error
-		r.recovery.next, err = r.lineage.Follow(&pb.EpochChange{
+		r.catchingUp.next, err = r.lineage.Follow(&pb.EpochChange{
 			Roster: r.head.View.Plan().Roster().Raw, Proof: &pb.EpochChange_Certificate{Certificate: r.head.Certificate},
 		})
 		if err != nil {
@@ -50,7 +50,7 @@ func (r *Replica) endEpoch() {
 
 // followEpoch enters an epoch that has begun elsewhere, once the time for fetching the old one's blocks is up.
 func (r *Replica) followEpoch() {
-	if c := &r.recovery; c.next != nil && r.awake >= c.nextBy {
+	if c := &r.catchingUp; c.next != nil && r.awake >= c.nextBy {
 		r.enterEpoch()
 	}
 }
@@ -61,13 +61,13 @@ func (r *Replica) followEpoch() {
 // stored it, are then the only source of the new anchor. So they work it out from their blocks, however far
 // they had got with checking those. The others fetch it, and keep their blocks until they have it.
 func (r *Replica) enterEpoch() {
-	old, next := r.core, r.recovery.next
+	old, next := r.core, r.catchingUp.next
 	changes, memory := next.Since(r.roster().Epoch), old.Memory()
 	for _, change := range changes {
-		r.store(&pb.Record{Kind: &pb.Record_Epoch{Epoch: change}})
+		r.disk.store(&pb.Record{Kind: &pb.Record_Epoch{Epoch: change}})
 	}
 	r.sendNews(old.Others(), next.News(r.roster().Epoch, nil))
-	r.disk.sync, r.lineage, r.recovery.next = true, next, nil
+	r.disk.sync, r.lineage, r.catchingUp.next = true, next, nil
 	r.display.backlog = slices.DeleteFunc(r.display.backlog, func(w waiting) bool { return next.GivenUp(w.Head.Header) })
 
 	stored := durable.PoolOf(memory.Blocks)
@@ -81,18 +81,18 @@ func (r *Replica) enterEpoch() {
 	r.core.Inherit(old)
 	r.peers.freshness.Forget()
 	if r.restart.open {
-		r.startProbe()
+		r.restart.startProbe()
 	}
 	r.advanceRestart()
 }
 
 // onNews takes a peer's changes. It sends what is missing before them in answer to a ping.
 func (r *Replica) onNews(changes []*pb.EpochChange) error {
-	c := &r.recovery
+	c := &r.catchingUp
 	if c.void != nil && slices.ContainsFunc(changes, func(change *pb.EpochChange) bool { return bytes.Equal(change.GetRoster(), c.refused.Roster().Raw) }) {
 		return c.void
 	}
-	next, err := r.newestKnown().Advance(0, changes)
+	next, err := r.catchingUp.newestKnown().Advance(0, changes)
 	if errors.Is(err, cert.ErrGap) {
 		return nil
 	} else if err != nil {
@@ -103,17 +103,15 @@ func (r *Replica) onNews(changes []*pb.EpochChange) error {
 
 // introduced takes a change that the mesh has found to be in effect. There is no peer to blame for a void one.
 func (r *Replica) introduced(change *pb.EpochChange) {
-	if next, err := r.newestKnown().Follow(change); err == nil {
+	if next, err := r.catchingUp.newestKnown().Follow(change); err == nil {
 		_ = r.headFor(next)
 	}
 }
 
-func (r *Replica) newestKnown() *cert.Lineage { return cmp.Or(r.recovery.next, r.lineage) }
-
 // headFor takes note of a lineage that is in effect, if it is news and is not void. A controller that is only a few
 // blocks short of the epoch's last gets a moment to fetch them, which is quicker than a transfer.
 func (r *Replica) headFor(next *cert.Lineage) error {
-	c, known := &r.recovery, r.newestKnown()
+	c, known := &r.catchingUp, r.catchingUp.newestKnown()
 	if next == known {
 		return nil
 	}
@@ -127,8 +125,8 @@ func (r *Replica) headFor(next *cert.Lineage) error {
 	if last == nil {
 		return nil
 	}
-	r.compare(readCommit(last))
-	if len(changes) == 1 && !r.behind() {
+	r.forks.compare(readCommit(last))
+	if len(changes) == 1 && !r.catchingUp.behind() {
 		c.nextBy += 2 * r.limits.Heartbeat
 	}
 	return r.core.Learn(last)

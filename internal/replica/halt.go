@@ -1,6 +1,11 @@
 package replica
 
-import "github.com/cairn-sdn/cairn/proto/pb"
+import (
+	"errors"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
 
 // halt stops a controller whose log cannot be trusted, until the operators' next recovery. It casts no vote, takes no
 // block and gives no receipt, so that its disk stays as evidence. It goes on answering reads, tagged stale.
@@ -14,17 +19,24 @@ type halt struct {
 	late       int64
 }
 
-func (r *Replica) halted() bool { return r.halt.why != "" && r.halt.epoch >= r.roster().LastRecovery }
+func (s *shared) halted() bool { return s.halt.why != "" && s.halt.epoch >= s.roster().LastRecovery }
 
 // stop halts the controller.
-func (r *Replica) stop(h halt) {
-	r.halt = h
-	if r.halted() {
-		r.core.Suspend()
+func (s *shared) stop(h halt) {
+	s.halt = h
+	if s.halted() {
+		s.core.Suspend()
 	}
 }
 
 // heedsWhenHalted reports whether a halted controller takes a message: it still says that it is there, and hears of a recovery.
 func heedsWhenHalted(m *pb.PeerMessage) bool {
 	return m.GetPing() != nil || m.GetPong() != nil || m.GetEpochNews() != nil
+}
+
+// haltIfTooOld stops the controller if err says that a quorum has moved to rules that it does not know.
+func (s *shared) haltIfTooOld(err error) {
+	if tooOld, is := errors.AsType[evidence.TooOldError](err); is && !s.halted() {
+		s.stop(halt{why: tooOld.Error(), epoch: s.roster().Epoch})
+	}
 }

@@ -85,6 +85,6 @@ func (h *HeadStart) End() Event {
 				r.receive(from, messages[from])
 			}
 		}
-		r.recovery.follower.Take(r.now, h.stock)
+		r.catchingUp.follower.Take(r.now, h.stock)
 	})
 }

@@ -182,7 +182,7 @@ func TestACheckpointWaitsForTheFirstCatchUpButNotForEver(t *testing.T) {
 	c.start(m.id)
 	for _, want := range []bool{false, true} {
 		c.run(2 * time.Second)
-		if m.Step(c.clock(), CheckpointDue{Repeated: true}); !m.behind() || m.disk.checkpointDue != want {
+		if m.Step(c.clock(), CheckpointDue{Repeated: true}); !m.catchingUp.behind() || m.disk.checkpointDue != want {
 			t.Errorf("after %v it is %s, and a checkpoint is due: %t", m.awake, m.last.Phase, !want)
 		}
 	}

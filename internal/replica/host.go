@@ -20,60 +20,60 @@ import (
 const movedWhy = "its data folder is a copy, or comes from another machine"
 
 // rebooted reports whether the incarnation last voted in another boot. One boot is of one machine, whatever its names.
-func (r *Replica) rebooted() bool {
-	was := r.restart.host
-	return was != nil && (len(was.Boot) == 0 || !bytes.Equal(was.Boot, r.host.GetBoot()))
+func (s *restart) rebooted() bool {
+	was := s.host
+	return was != nil && (len(was.Boot) == 0 || !bytes.Equal(was.Boot, s.here.GetBoot()))
 }
 
 // moved reports whether the incarnation may have left a folder on another machine that can still vote.
-func (r *Replica) moved() bool {
-	was := r.restart.host
-	copied := was.GetBorn() != 0 && was.Born != r.host.GetBorn()
-	elsewhere := r.rebooted() && (copied || !bytes.Equal(was.Machine, r.host.GetMachine()))
-	if was.GetRecovery() >= r.roster().LastRecovery || !elsewhere && !r.unplaced() {
+func (s *restart) moved() bool {
+	was := s.host
+	copied := was.GetBorn() != 0 && was.Born != s.here.GetBorn()
+	elsewhere := s.rebooted() && (copied || !bytes.Equal(was.Machine, s.here.GetMachine()))
+	if was.GetRecovery() >= s.roster().LastRecovery || !elsewhere && !s.unplaced() {
 		return elsewhere
 	}
-	order := r.lineage.Until(r.roster().LastRecovery)
+	order := s.lineage.Until(s.roster().LastRecovery)
 	if order.BeforeOrder() == nil || order.Roster().Terms.LossUntil != 0 { // Its signers have accepted that the old folders may have a quorum.
 		return false
 	}
-	return (elsewhere || !r.confirmed(order)) && !r.fenced(order)
+	return (elsewhere || !s.confirmed(order)) && !s.fenced(order)
 }
 
 // unplaced reports whether a machine with no id has rebooted. Its volume may then be a clone on another machine, so no voucher counts.
-func (r *Replica) unplaced() bool { return r.rebooted() && len(r.host.GetMachine()) == 0 }
+func (s *restart) unplaced() bool { return s.rebooted() && len(s.here.GetMachine()) == 0 }
 
 // fenced reports whether an order leaves the old folders no quorum. Only members that have not moved count, as only those
 // answer a probe with their memory.
-func (r *Replica) fenced(order *cert.Lineage) bool {
+func (s *restart) fenced(order *cert.Lineage) bool {
 	old := order.BeforeOrder().Roster()
-	return r.entrants(order, r.restart.remembering) > old.N()-old.Quorum()
+	return s.entrants(order, s.remembering) > old.N()-old.Quorum()
 }
 
 // confirmed reports whether as many old members as a reboot takes have answered from the order's epoch, or were removed by it.
 // So a recovery is no way round those that are only down.
-func (r *Replica) confirmed(order *cert.Lineage) bool {
+func (s *restart) confirmed(order *cert.Lineage) bool {
 	old := order.BeforeOrder().Roster()
 	removed := slices.DeleteFunc(slices.Clone(old.Members), func(m cert.Member) bool { return order.Roster().Member(m.ID) != nil })
-	return r.entrants(order, r.restart.answered)+len(removed) >= answersAfterReboot(old)
+	return s.entrants(order, s.answered)+len(removed) >= answersAfterReboot(old)
 }
 
 // entrants counts those of some peers that were members before an order, and have entered it.
-func (r *Replica) entrants(order *cert.Lineage, among []ident.Member) int {
+func (s *restart) entrants(order *cert.Lineage, among []ident.Member) int {
 	old := order.BeforeOrder().Roster()
-	return len(r.peersThat(func(p *peer) bool {
+	return len(s.peers.that(func(p *peer) bool {
 		return old.Member(p.id) != nil && p.stored.Epoch >= order.Roster().Epoch && slices.Contains(among, p.id)
 	}))
 }
 
 // settleHere stores where the incarnation is about to vote.
-func (r *Replica) settleHere() {
-	if r.host == nil {
+func (s *restart) settleHere() {
+	if s.here == nil {
 		return
 	}
-	here := &pb.Host{Machine: r.host.Machine, Boot: r.host.Boot, Born: r.host.Born, Watermark: r.host.Watermark, Recovery: r.roster().LastRecovery}
-	if !proto.Equal(here, r.restart.host) {
-		r.restart.host = here
-		r.storeMemory()
+	here := &pb.Host{Machine: s.here.Machine, Boot: s.here.Boot, Born: s.here.Born, Watermark: s.here.Watermark, Recovery: s.roster().LastRecovery}
+	if !proto.Equal(here, s.host) {
+		s.host = here
+		s.disk.storeMemory()
 	}
 }

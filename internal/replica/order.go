@@ -24,6 +24,9 @@ type order struct {
 	passed []lanes.Passed[*derive.Parcel]
 }
 
+// lags reports whether the head has been short of a certified height for longer than a deadline.
+func (o *order) lags(awake, deadline time.Duration) bool { return awake-o.awaitedAt > deadline }
+
 // followTerm starts over if the core has entered a new term.
 func (r *Replica) followTerm() {
 	if r.core.Term() != r.lanes.Number() {
@@ -35,20 +38,20 @@ func (r *Replica) beginTerm() {
 	if _, target := r.core.Target(); r.lanes != nil && target.Term == r.lanes.Number() {
 		r.followCertificates() // The last may have come with the term's end.
 	}
-	if r.givesUpChange() { // Any of the batches that would be put back may have it.
+	if r.monitor.givesUpChange() { // Any of the batches that would be put back may have it.
 		r.lanes, r.order.passed, r.out.DroppedChange = nil, nil, true
 		r.home.DropChanges()
 		r.home.Restart()
 	}
-	h := r.hearing()
+	h := r.monitor.hearing()
 	config := lanes.Config[*derive.Parcel]{
 		Signer: r.self, Roster: r.roster(), Term: r.core.Term(), Limits: r.limits, Host: laneHost{r},
-		Drained: r.drained(), Abstained: r.monitor.fallen, Silent: r.peersThat(func(p *peer) bool { return h.Silent(&p.Contact) }),
+		Drained: r.drained(), Abstained: r.monitor.fallen, Silent: r.peers.that(func(p *peer) bool { return h.Silent(&p.Contact) }),
 	}
 	r.lanes = lanes.NewTerm(r.awake, config, r.lanes)
 	r.order.certified = cert.Mark{}
 	r.followCertificates()
-	r.monitorTerm()
+	r.monitor.beginTerm()
 	r.wakeAt(r.now)
 }
 
@@ -83,7 +86,7 @@ func (r *Replica) runLanes() {
 	r.followTerm()
 	if o, ok := r.core.Open(); ok {
 		barren := r.core.Term() - 1 - r.order.certified.Term
-		at := blocktime.Opening(r.wall(), o.Header.Time, r.limits.Promise, barren > uint64(r.roster().F())) //nolint:gosec // F is not negative.
+		at := blocktime.Opening(r.chain.wall(), o.Header.Time, r.limits.Promise, barren > uint64(r.roster().F())) //nolint:gosec // F is not negative.
 		r.lanes.Open(r.awake, lanes.Opening{Handovers: o.Handovers, Lock: o.Lock, Block: o.Header.Hash(), Height: o.Header.Height, Time: at})
 	}
 	if r.core.Barred() {
@@ -92,7 +95,7 @@ func (r *Replica) runLanes() {
 	out := r.lanes.Flush(r.awake, slices.ContainsFunc(r.out.Send, func(e Envelope) bool { return len(e.To) > 1 }))
 	for _, m := range out.Send {
 		if m.Bulk {
-			r.sendBulk(m.To, m.Body)
+			r.peers.sendBulk(m.To, m.Body)
 		} else {
 			r.send(m.To, m.Body)
 		}
@@ -101,35 +104,13 @@ func (r *Replica) runLanes() {
 		r.chain.checker.Add(p)
 	}
 	for _, c := range out.Admitted {
-		r.monitor.dates.Observe(blocktime.Arrival{Awake: r.awake, Wall: r.wall()}, c.Wire.Time)
+		r.monitor.dates.Observe(blocktime.Arrival{Awake: r.awake, Wall: r.chain.wall()}, c.Wire.Time)
 	}
 	if out.Rivals != nil {
-		r.chargeRivals(out.Rivals[0], out.Rivals[1])
+		r.charges.rivals(out.Rivals[0], out.Rivals[1])
 	}
 	r.order.passed = append(r.order.passed, out.Passed...)
 	r.wakeWhen(out.Wake)
-}
-
-// timeOfDay returns what the machine's clock shows.
-func (r *Replica) timeOfDay() time.Time {
-	if r.wallAt != nil {
-		return r.wallAt(r.now)
-	}
-	return r.now
-}
-
-// wall returns the time of day that blocks are dated and judged by.
-func (r *Replica) wall() time.Time {
-	return r.chain.clock.Read(r.now, r.timeOfDay(), r.head.Header.Time)
-}
-
-// followDrains tells the clock of the head's drains.
-func (r *Replica) followDrains() {
-	var ends []int64
-	for _, d := range r.head.View.Plan().Drains() {
-		ends = append(ends, d.Until)
-	}
-	r.chain.clock.SetEnds(ends, r.head.Header.Time, r.chain.ages.Young(r.head.Header.Time))
 }
 
 // laneHost implements lanes.Host.
@@ -146,18 +127,14 @@ func (h laneHost) CheckOpening(c *lanes.Cut) (int64, error) {
 }
 
 func (h laneHost) Timely(parent, cut int64) bool {
-	now := h.wall()
+	now := h.chain.wall()
 	return blocktime.Admits(now, parent, cut) && !h.chain.clock.Early(now, parent, cut)
 }
 
-func (h laneHost) Date(parent int64) int64 { return blocktime.Next(h.wall(), parent) }
+func (h laneHost) Date(parent int64) int64 { return blocktime.Next(h.chain.wall(), parent) }
 
 func (h laneHost) Stamp() *pb.Stamp { return h.stamp() }
 
 func (h laneHost) Convicted(m ident.Member) bool { return h.convicted(m) }
 
-func (h laneHost) Behind() bool { return h.awake-h.order.awaitedAt > h.limits.Deadline }
-
-func (r *Replica) stamp() *pb.Stamp {
-	return &pb.Stamp{Incarnation: r.head.View.Standing(r.self.ID).Incarnation}
-}
+func (h laneHost) Behind() bool { return h.order.lags(h.awake, h.limits.Deadline) }

@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/replica/consensus"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/replica/lag"
 	"github.com/cairn-sdn/cairn/internal/replica/pace"
@@ -17,6 +15,8 @@ import (
 
 // peers holds what a controller knows of the others.
 type peers struct {
+	*shared
+
 	known     map[ident.Member]*peer
 	freshness pace.Freshness
 	stalls    pace.Stalls
@@ -61,176 +61,49 @@ type peer struct {
 	newest *pb.Vote
 }
 
-func (r *Replica) peer(id ident.Member) *peer {
-	p := r.peers.known[id]
+func (ps *peers) of(id ident.Member) *peer {
+	p := ps.known[id]
 	if p == nil {
-		p = &peer{id: id, Contact: pace.Contact{Spoke: r.awake, Replied: r.awake}, budget: police.NewBudget(r.roster().F())}
-		r.peers.known[id] = p
+		p = &peer{id: id, Contact: pace.Contact{Spoke: ps.awake, Replied: ps.awake}, budget: police.NewBudget(ps.roster().F())}
+		ps.known[id] = p
 	}
 	return p
 }
 
-func (r *Replica) peersThat(test func(*peer) bool) []ident.Member {
-	return slices.DeleteFunc(slices.Clone(r.core.Others()), func(id ident.Member) bool { return !test(r.peer(id)) })
-}
-
-func (r *Replica) receive(from ident.Member, m *pb.PeerMessage) {
-	if from == r.self.ID || r.roster().Member(from) == nil {
-		return
-	}
-	p := r.peer(from)
-	if !r.admit(p, m) {
-		return
-	}
-	r.hear(p)
-	if r.halted() && !heedsWhenHalted(m) {
-		return
-	}
-	if err := r.dispatch(from, p, m); err != nil {
-		r.offence(from, err)
-	}
+func (ps *peers) that(test func(*peer) bool) []ident.Member {
+	return slices.DeleteFunc(slices.Clone(ps.core.Others()), func(id ident.Member) bool { return !test(ps.of(id)) })
 }
 
 // hungUp notes that a peer's process has most likely ended. If it leads, there is nothing to wait for.
-func (r *Replica) hungUp(from ident.Member) {
-	if r.roster().Member(from) == nil {
+func (ps *peers) hungUp(from ident.Member) {
+	if ps.roster().Member(from) == nil {
 		return
 	}
-	r.peer(from).Gone = true
-}
-
-// dispatch passes on a message that has been admitted.
-func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error {
-	// Nothing of these is kept, or whoever takes them drops the padding of what is.
-	switch k := m.GetKind().(type) {
-	case *pb.PeerMessage_Ping:
-		r.onPing(from, k.Ping)
-		return nil
-	case *pb.PeerMessage_Pong:
-		r.onPong(from, p, k.Pong)
-		return nil
-	case *pb.PeerMessage_Stored:
-		p.stored = durable.Place{Epoch: k.Stored.GetEpoch(), Height: k.Stored.GetHeight()}
-		return nil
-	case *pb.PeerMessage_Lane:
-		if acks := k.Lane.GetAcks(); acks != nil {
-			if !acks.Behind || r.awake-p.ackedAt > r.limits.Promise/2 {
-				p.keptUpAt = r.awake
-			}
-			p.ackedAt = r.awake
-		}
-		r.followTerm()
-		return r.lanes.Receive(r.awake, from, k.Lane)
-	case *pb.PeerMessage_Block:
-		return r.core.Receive(from, m)
-	case *pb.PeerMessage_CatchupReply:
-		r.recovery.follower.Receive(r.now, from, k.CatchupReply)
-		return nil
-	}
-	switch m = cert.Bare(m); k := m.GetKind().(type) {
-	case nil:
-		return errors.New("unknown kind of message")
-	case *pb.PeerMessage_Probe:
-		p.voting = false // It has just started, and its last pong was of an earlier life.
-		r.onProbe(from, p, k.Probe)
-	case *pb.PeerMessage_ProbeReply:
-		return r.onProbeReply(from, k.ProbeReply)
-	case *pb.PeerMessage_Certificate:
-		return r.onCertificate(from, k.Certificate)
-	case *pb.PeerMessage_Later:
-		r.onLater(p, k.Later)
-	case *pb.PeerMessage_Fork:
-		return r.onFork(p, k.Fork)
-	case *pb.PeerMessage_EpochNews:
-		r.onDecision(k.EpochNews.GetDecision())
-		return r.onNews(k.EpochNews.GetChanges())
-	case *pb.PeerMessage_CatchupRequest:
-		r.serve(from, k.CatchupRequest)
-	case *pb.PeerMessage_Fetch:
-		size, err := r.core.Serve(from, k.Fetch)
-		p.budget.Charge(r.awake, police.Serving(size))
-		return err
-	case *pb.PeerMessage_Handover:
-		r.witness(p, k.Handover.GetVote())
-		return r.core.Receive(from, m)
-	case *pb.PeerMessage_Vote:
-		if r.attend(&p.Health, k.Vote); k.Vote.GetKind() != cert.Complaint {
-			r.witness(p, k.Vote)
-		} else if k.Vote.Epoch == r.roster().Epoch {
-			// Whoever complains may only have missed the newest certificate, or the end of the term.
-			r.core.Update(from, k.Vote.Term, true)
-		}
-		return r.core.Receive(from, m)
-	default:
-		return r.core.Receive(from, m)
-	}
-	return nil
+	ps.of(from).Gone = true
 }
 
 // attend counts only prepare votes, as a far controller often has a block's certificate before it could vote to commit.
-func (r *Replica) attend(voter *pace.Health, v *pb.Vote) {
+func (ps *peers) attend(voter *pace.Health, v *pb.Vote) {
 	if v.GetKind() == cert.Prepare {
-		r.peers.attendance.Voted(voter, v.Height)
+		ps.attendance.Voted(voter, v.Height)
 	}
 }
 
-// witness keeps a peer's newest vote, to show it if it restarts. A recovery from an old disk can set its counter back.
-func (r *Replica) witness(p *peer, v *pb.Vote) {
+// keepVote keeps a peer's newest vote, to show it if it restarts. A recovery from an old disk can set its counter back.
+func (ps *peers) keepVote(p *peer, v *pb.Vote) {
 	old, stamp := p.newest.GetStamp(), v.GetStamp()
 	newer := stamp.GetIncarnation() != old.GetIncarnation() || stamp.GetCounter() > old.GetCounter() || v.GetEpoch() > p.newest.GetEpoch()
 	if newer && cert.CheckVote(v) == nil && ident.Member(v.Member) == p.id {
-		p.newest, r.peers.witnessed = v, true
+		p.newest, ps.witnessed = v, true
 	}
 }
 
-func (r *Replica) ping() {
-	r.status.CutOff = r.reviewBudgets()
-	_, target := r.core.Target()
-	_, lock := r.core.Lock()
-	r.peers.settled, r.peers.settling = r.peers.settling, target
-	nonce := r.random.Uint64()
-	r.peers.freshness.Ask(r.now, r.awake, nonce, lock)
-	ping := func(nonce uint64) *pb.PeerMessage {
-		return &pb.PeerMessage{Kind: &pb.PeerMessage_Ping{Ping: &pb.Ping{Nonce: nonce, Term: r.core.Term(), Committed: wireMark(target)}}}
-	}
-	r.send(r.core.Others(), ping(nonce))
-	var bulk []ident.Member
-	if r.peers.lags, bulk = r.peers.meter.Ping(nonce, r.core.Others()); bulk != nil {
-		r.out.Send = append(r.out.Send, Envelope{To: bulk, Message: ping(lag.BulkNonce(nonce)), Bulk: true})
-	}
-	r.measure()
-}
-
-// onPing brings a peer that has fallen behind up to date, and tells it this controller's lock.
-func (r *Replica) onPing(from ident.Member, ping *pb.Ping) {
-	switch theirs := markOf(ping.GetCommitted()); {
-	case theirs.Epoch < r.roster().Epoch:
-		r.showEpochs(from, theirs.Epoch)
-	case theirs.Epoch == r.roster().Epoch:
-		r.core.Update(from, ping.Term, r.peers.settled.After(theirs))
-	}
-	_, lock := r.core.Lock()
-	pong := &pb.Pong{Nonce: ping.GetNonce(), Lock: wireMark(lock), Voting: r.core.Voting(), QuorumTrip: r.monitor.claim, Far: r.monitor.far}
-	for _, id := range r.core.Others() {
-		if !r.getsVotesOf(r.peer(id)) {
-			pong.Missed = append(pong.Missed, uint32(id))
-		}
-	}
-	m := &pb.PeerMessage{Kind: &pb.PeerMessage_Pong{Pong: pong}}
-	// A controller whose disk hangs cannot lead, and is passed over if it does not answer.
-	if r.awake-r.disk.moved > r.limits.Heartbeat {
-		r.afterPendingSync(consensus.Message{To: []ident.Member{from}, Body: m})
-	} else {
-		r.sendTo(from, m)
-	}
-}
-
-func (r *Replica) onPong(from ident.Member, p *peer, pong *pb.Pong) {
-	r.peers.meter.Pong(from, pong.GetNonce())
-	if trip, ok := r.peers.freshness.Answer(r.now, r.awake, from, pong.GetNonce(), markOf(pong.GetLock()), pong.GetVoting()); ok {
+func (ps *peers) onPong(from ident.Member, p *peer, pong *pb.Pong) {
+	ps.meter.Pong(from, pong.GetNonce())
+	if trip, ok := ps.freshness.Answer(ps.now, ps.awake, from, pong.GetNonce(), markOf(pong.GetLock()), pong.GetVoting()); ok {
 		p.Answered(trip, time.Duration(pong.GetQuorumTrip())*time.Microsecond)
-		p.voting, p.far, p.Replied = pong.GetVoting(), pong.GetFar(), r.awake
-		p.missed = slices.Clone(pong.GetMissed()[:min(len(pong.GetMissed()), r.roster().N())])
+		p.voting, p.far, p.Replied = pong.GetVoting(), pong.GetFar(), ps.awake
+		p.missed = slices.Clone(pong.GetMissed()[:min(len(pong.GetMissed()), ps.roster().N())])
 	}
 }
 
@@ -238,4 +111,41 @@ func wireMark(m cert.Mark) *pb.Mark { return &pb.Mark{Epoch: m.Epoch, Term: m.Te
 
 func markOf(m *pb.Mark) cert.Mark {
 	return cert.Mark{Epoch: m.GetEpoch(), Term: m.GetTerm(), Height: m.GetHeight()}
+}
+
+func (ps *peers) lied(p *peer) bool {
+	return ps.convicted(p.id) || ps.banned(p) || ps.awake < p.exposedUntil
+}
+
+func (ps *peers) sendBulk(to []ident.Member, m *pb.PeerMessage) {
+	ps.meter.SentBulk(to)
+	ps.out.Send = append(ps.out.Send, Envelope{To: to, Message: m, Bulk: true})
+}
+
+// takeAttendance notes the votes and commits of these effects, and reports whether the others commit without this controller.
+func (ps *peers) takeAttendance() bool {
+	a, own := &ps.attendance, &ps.own
+	for _, e := range ps.out.Send {
+		ps.attend(own, e.Message.GetVote())
+	}
+	if len(ps.out.Commits) > 0 {
+		a.Final(ps.now, ps.head.Header.Version(), ps.limits.Promise)
+	}
+	if ps.status.Phase != Voting {
+		a.Excuse(own)
+	}
+	return a.Absent(own)
+}
+
+func (ps *peers) getsVotesOf(p *peer) bool {
+	return p.voting && !ps.attendance.Absent(&p.Health) && ps.now.Sub(p.heard) <= 2*ps.limits.Promise
+}
+
+func (ps *peers) describe() []Peer {
+	list := make([]Peer, len(ps.core.Others()))
+	for i, id := range ps.core.Others() {
+		p := ps.of(id)
+		list[i] = Peer{ID: id, Heard: p.heard, RoundTrip: p.Trip, Voting: ps.getsVotesOf(p), Missed: p.missed}
+	}
+	return list
 }

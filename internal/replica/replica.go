@@ -18,77 +18,65 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/replica/pace"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/view"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 type node = consensus.Node[applied]
 
-// Replica is an honest Machine.
+// Replica is an honest Machine. Its own methods take a block from the lanes to the head, enter epochs, and hand each
+// event to a part. A part has pointers to the parts that it uses, which are among those listed before it.
 type Replica struct {
-	self   cert.Signer
-	host   *pb.Host
-	random *rand.ChaCha8
-	limits lanes.Limits
-	surge  pace.Surge
+	shared
 
-	lineage *cert.Lineage
-	// words is for withWords.
-	words *cert.Lineage
-	// head is the newest final version. It is of an older epoch while the anchor is being fetched.
-	head  durable.Head
-	core  *consensus.Core[applied]
-	lanes *lanes.Term[*derive.Parcel]
-	home  *home.Home
-
-	// now is the driver's time, and awake the reading of the clock that deadlines are kept by.
-	now       time.Time
-	wallAt    func(time.Time) time.Time
 	clock     pace.Clock
-	awake     time.Duration
 	heartbeat time.Time
+	surge     pace.Surge
+	order     order
 
-	disk     disk
-	chain    chain
-	display  display
-	peers    peers
-	monitor  monitor
-	restart  restart
-	recovery recovery
-	meetings meetings
-	charges  charges
-	order    order
-	halt     halt
-	// beginning is the first version that the controller has seen of an epoch, if it saw that begin.
-	beginning cert.Header
-	outlived  outlived
-	// spines has, by epoch, the certificates that others' are compared with, and compared is the newest target among them.
-	spines   map[uint64]*spine
-	compared cert.Mark
-	// later is what present members have signed of a certificate of a later epoch.
-	later *certified
+	peers         peers
+	disk          disk
+	chain         chain
+	catchingUp    catchingUp
+	charges       charges
+	meetings      meetings
+	display       display
+	restart       restart
+	monitor       monitor
+	forks         forks
+	recoveryOrder recoveryOrder
+	witnesses     witnesses
+}
 
-	status Status
-	out    Effects
+// assemble joins the parts, and gives them what the disk remembers.
+func assemble(config Config, state *durable.State) *Replica {
+	memo := new(view.Memo)
+	r := &Replica{shared: shared{
+		self: config.Signer, random: rand.NewChaCha8(config.Seed), wallAt: config.Wall,
+		lineage: state.Lineage, head: state.Head, home: home.New(state.Head.View, memo, config.Workers),
+	}}
+	s := &r.shared
+	r.peers = peers{shared: s, known: map[ident.Member]*peer{}}
+	r.disk = disk{shared: s, memory: r.memory}
+	r.chain = chain{shared: s, checker: derive.NewChecker(views{&r.charges}, memo, config.Workers), whole: map[ident.Hash][]*derive.Parcel{}}
+	r.catchingUp = catchingUp{shared: s, server: catchup.NewServer(), follower: catchup.NewFollower(config.Signer.ID, r.random.Uint64())}
+	r.charges = charges{shared: s, peers: &r.peers}
+	r.meetings = meetings{shared: s, chain: &r.chain, peers: &r.peers, held: config.Meets, unmet: config.Meets}
+	r.display = display{shared: s, chain: &r.chain, disk: &r.disk, meetings: &r.meetings, peers: &r.peers, catchingUp: &r.catchingUp}
+	r.restart = restart{
+		shared: s, disk: &r.disk, peers: &r.peers, catchingUp: &r.catchingUp,
+		incarnation: state.Memory.GetIncarnation(), lost: state.Memory.GetLost(), host: state.Memory.GetHost(), here: config.Host,
+	}
+	r.forks = forks{shared: s, disk: &r.disk, peers: &r.peers, catchingUp: &r.catchingUp, spines: map[uint64]*spine{}}
+	r.recoveryOrder = recoveryOrder{shared: s, disk: &r.disk}
+	r.witnesses = witnesses{shared: s, forks: &r.forks, peers: &r.peers, recoveryOrder: &r.recoveryOrder, restart: &r.restart}
+	return r
 }
 
 // New returns a replica that starts from what its disk held.
 func New(now time.Time, config Config, state durable.State) *Replica {
-	memo := new(view.Memo)
-	r := &Replica{
-		self: config.Signer, random: rand.NewChaCha8(config.Seed),
-		lineage: state.Lineage, head: state.Head, home: home.New(state.Head.View, memo, config.Workers),
-		peers:    peers{known: map[ident.Member]*peer{}},
-		restart:  restart{incarnation: state.Memory.GetIncarnation(), lost: state.Memory.GetLost(), host: state.Memory.GetHost()},
-		meetings: meetings{held: config.Meets, unmet: config.Meets},
-		host:     config.Host,
-		spines:   map[uint64]*spine{},
-		wallAt:   config.Wall,
-		recovery: recovery{server: catchup.NewServer()},
-	}
-	r.recovery.follower = catchup.NewFollower(config.Signer.ID, r.random.Uint64())
-	r.chain = chain{checker: derive.NewChecker(views{r}, memo, config.Workers), whole: map[ident.Hash][]*derive.Parcel{}}
+	r := assemble(config, &state)
 	r.setLimits()
 	r.tick(now)
 	r.startEpoch(consensus.Memory{
@@ -96,11 +84,11 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 		TermEnd: state.TermEnd, Lock: state.Lock, Prepared: state.Prepared, Blocks: state.Blocks,
 	})
 	for _, v := range state.Memory.GetWitnessed() {
-		r.peer(ident.Member(v.Member)).newest = v
+		r.peers.of(ident.Member(v.Member)).newest = v
 	}
 	fork := state.Memory.GetFork()
-	r.beginning, _ = cert.ParseHeader(state.Memory.GetBeginning()) // Most disks have none.
-	for _, h := range []halt{haltFor(fork), r.haltForVoid(r.lineage.Judge(fork.GetVoids()))} {
+	r.recoveryOrder.beginning, _ = cert.ParseHeader(state.Memory.GetBeginning()) // Most disks have none.
+	for _, h := range []halt{haltFor(fork), r.recoveryOrder.haltForVoid(r.lineage.Judge(fork.GetVoids()))} {
 		if !r.halted() {
 			r.stop(h)
 		}
@@ -108,11 +96,11 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 	if config.Held != "" { // This outlasts any other reason.
 		r.stop(halt{why: config.Held, epoch: max(r.roster().Epoch+1, config.HeldUntil) - 1, fork: r.halt.fork})
 	}
-	r.judgeDisk(config.Watermark, &state)
+	r.restart.judgeDisk(config.Watermark, &state)
 	for _, f := range config.Replayed {
-		r.compare(r.ofKnownEpoch(f.Certificate))
+		r.forks.compare(r.forks.ofKnownEpoch(f.Certificate))
 	}
-	r.startProbe()
+	r.restart.startProbe()
 	r.display.stored, r.display.gained = r.head.Place(), r.awake
 	r.publish(Commit{Head: r.head, CaughtUp: true})
 	if r.head.Header.Epoch == r.roster().Epoch && !r.head.Header.NextRoster.IsZero() {
@@ -128,31 +116,31 @@ func (r *Replica) Step(now time.Time, event Event) {
 	case Received:
 		r.receive(e.From, e.Message)
 	case HungUp:
-		r.hungUp(e.From)
+		r.peers.hungUp(e.From)
 	case Introduced:
 		r.introduced(e.Change)
 	case Abused:
-		r.offence(e.From, e.Err)
+		r.peers.offence(e.From, e.Err)
 	case Witnessed:
-		r.witnessed(e.Certificate)
+		r.witnesses.witnessed(e.Certificate)
 	case Recalled:
-		r.recalled(e.Kept, cert.Bare(e.Shown))
+		r.forks.recalled(e.Kept, cert.Bare(e.Shown))
 	case Met:
 		r.meetings.unmet, r.meetings.done = false, e.Round
 	case Testified:
-		r.testified(e.Testimony)
+		r.witnesses.testified(e.Testimony)
 	case Vouched:
-		r.restart.current = r.restart.current || !r.unplaced()
+		r.restart.current = r.restart.current || !r.restart.unplaced()
 	case Submitted:
 		r.submit(e.Entry, r.now.Before(r.status.WritableUntil))
 	case Insisted:
 		r.submit(e.Entry, r.core.Voting())
 	case Synced:
-		r.synced(e.Sync)
+		r.disk.synced(e.Sync)
 	case CheckpointDue:
-		r.disk.checkpointDue = r.disk.checkpointDue || !r.disk.checkpointing && (!e.Repeated || !r.hurrying())
+		r.disk.checkpointDue = r.disk.checkpointDue || !r.disk.checkpointing && (!e.Repeated || !r.catchingUp.hurrying())
 	case Checkpointed:
-		r.checkpointed()
+		r.disk.checkpointed()
 	case finished:
 		e(r)
 	}
@@ -162,11 +150,6 @@ func (r *Replica) Step(now time.Time, event Event) {
 type finished func(*Replica)
 
 func (finished) event() {}
-
-// start has work done on another goroutine, which must leave the replica alone.
-func (r *Replica) start(priority Priority, work func() finished) {
-	r.out.Jobs = append(r.out.Jobs, Job{Priority: priority, Run: func() Event { return work() }})
-}
 
 // Flush works out what follows from the events so far, and from the time.
 func (r *Replica) Flush(now time.Time) Effects {
@@ -185,14 +168,15 @@ func (r *Replica) Flush(now time.Time) Effects {
 	r.fillLane()
 	r.runLanes()
 	r.makeBlocks()
-	r.review()
+	r.followTerm()
+	r.monitor.review()
 	if r.drain() {
 		r.wakeAt(now) // The lanes have moved.
 	}
 	r.followSpine()
 	r.persist()
-	r.show()
-	r.showLife()
+	r.display.show()
+	r.display.showLife()
 	r.wakeAt(r.heartbeat)
 
 	out := r.out
@@ -229,32 +213,32 @@ func (r *Replica) beat() {
 	}
 	r.heartbeat = r.heartbeat.Add(r.limits.Pulse)
 	r.ping()
-	r.probe()
-	r.showFork()
-	r.showOutlived()
-	r.showDecision()
-	r.showLater()
-	r.announceStored()
+	r.restart.probe()
+	r.forks.show()
+	r.recoveryOrder.showOutlived()
+	r.recoveryOrder.showDecision()
+	r.witnesses.showLater()
+	r.display.announceStored()
 	r.storeWitnessed()
 	r.core.Retry(r.peers.lags)
 	r.lanes.Retry(r.awake, r.peers.lags)
-	r.recovery.follower.SetLags(r.peers.lags, r.limits.Pulse)
+	r.catchingUp.follower.SetLags(r.peers.lags, r.limits.Pulse)
 	r.home.Sweep(r.awake)
 	r.monitor.repeat, r.chain.sweep = true, true
-	r.status.Peers = r.describePeers()
+	r.status.Peers = r.peers.describe()
 }
 
 // drain carries out what the core asks for, and reports whether there is a new certificate.
 func (r *Replica) drain() bool {
 	out := r.core.Take()
-	r.store(out.Store...)
+	r.disk.store(out.Store...)
 	for _, m := range out.Send {
 		r.send(m.To, m.Body)
 	}
 	for _, m := range out.Promises {
-		r.promise(m)
+		r.disk.promise(m)
 	}
-	r.chargeLies(&out)
+	r.charges.lies(&out)
 	if len(out.Final) > 0 {
 		r.finalize(out.Final)
 	}
@@ -262,31 +246,48 @@ func (r *Replica) drain() bool {
 	return r.followCertificates()
 }
 
-func (r *Replica) roster() *cert.Roster { return r.lineage.Roster() }
-
-// member goes by the key, since an order may give the controller's number in a rival history to another.
-func (r *Replica) member() bool { return r.roster().WithKey(r.self.Key.Public().Array()) != nil }
-
-func (r *Replica) send(to []ident.Member, m *pb.PeerMessage) {
-	r.out.Send = append(r.out.Send, Envelope{To: to, Message: m})
-}
-
-func (r *Replica) sendBulk(to []ident.Member, m *pb.PeerMessage) {
-	r.peers.meter.SentBulk(to)
-	r.out.Send = append(r.out.Send, Envelope{To: to, Message: m, Bulk: true})
-}
-
-func (r *Replica) sendTo(to ident.Member, m *pb.PeerMessage) { r.send([]ident.Member{to}, m) }
-
-func (r *Replica) wakeAt(t time.Time) {
-	if !t.IsZero() && (r.out.Wake.IsZero() || t.Before(r.out.Wake)) {
-		r.out.Wake = t
+// advanceRestart lets the controller vote as soon as it may.
+func (r *Replica) advanceRestart() {
+	s := &r.restart
+	if s.probing() && s.quorumAnswered() && len(s.answered) >= s.answersNeeded() {
+		until := s.quorate + 2*r.limits.Pulse
+		if s.open = len(s.remembering) < r.roster().N()-1 && r.awake < until; s.open {
+			r.wakeWhen(until)
+		}
+	}
+	if !r.member() || r.halted() || r.witnesses.departed() || !r.core.Base().Checked() || r.disk.unsaved && s.mustRejoin() == "" {
+		r.core.Suspend()
+		return
+	}
+	named := r.head.View.Standing(r.self.ID).Incarnation
+	if s.lost == "" && named != s.incarnation {
+		s.lose("its disk is of an incarnation that the cluster does not name")
+	}
+	if s.mustRejoin() != "" {
+		s.askToRejoin(named)
+	}
+	if s.mustRejoin() == "" && !s.open && !s.belowShown() && !r.core.Voting() && !r.meetings.awaited() && !r.recoveryOrder.canvassing() && !r.recoveryOrder.undecided() {
+		s.settleHere()
+		r.peers.freshness.Forget()
+		r.core.Enfranchise(s.incarnation)
+		if !s.current { // A sync sets the watermark. Votes wait for it, even those that are only sent again.
+			s.current, r.disk.dirty, r.disk.sync = true, true, true
+		}
+		r.heartbeat = r.now
 	}
 }
 
-// wakeWhen is wakeAt for a reading of the awake clock.
-func (r *Replica) wakeWhen(awake time.Duration) {
-	if awake != lanes.Never {
-		r.wakeAt(r.now.Add(awake - r.awake))
+// LimitRules makes a new replica act as a release that knows no later rules, so that a simulator can mix releases.
+func (r *Replica) LimitRules(latest evidence.Rules) { r.chain.checker.Rules = latest }
+
+// followSpine compares the certificates that the controller has come by itself.
+func (r *Replica) followSpine() {
+	for _, commit := range r.out.Commits {
+		r.forks.compare(r.forks.ofKnownEpoch(commit.Head.Certificate))
+		r.recoveryOrder.noteBeginning(commit.Head.Header)
+	}
+	if target, mark := r.core.Target(); mark != r.forks.compared {
+		r.forks.compared = mark
+		r.forks.compare(r.forks.ofKnownEpoch(target))
 	}
 }

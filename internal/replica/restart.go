@@ -26,11 +26,16 @@ import (
 // A lost vote may have reached only one peer, so the rest get two heartbeats more to answer. Waiting longer
 // while the others commit would gain nothing: when a lost vote can do harm, liars can stop them.
 type restart struct {
+	*shared
+	disk       *disk
+	peers      *peers
+	catchingUp *catchingUp
+
 	incarnation uint64
 	// lost says why the promises cannot be relied on, or is empty.
 	lost string
-	// host is where the incarnation last began to vote, if the disk says.
-	host *pb.Host
+	// host is where the incarnation last began to vote, if the disk says, and here is where it runs now.
+	host, here *pb.Host
 	// current is set once the disk is taken to hold every vote of its incarnation, unless it is lost. Only then is the watermark moved.
 	current bool
 	// forgot is the counter of a lost vote that somebody has shown. The watermark goes on showing it.
@@ -52,38 +57,37 @@ type restart struct {
 func (s *restart) probing() bool { return s.open && s.lost == "" }
 
 // mustRejoin says why the controller may not vote as the incarnation that its disk holds, or is empty.
-func (r *Replica) mustRejoin() string {
-	if r.restart.lost == "" && r.moved() {
+func (s *restart) mustRejoin() string {
+	if s.lost == "" && s.moved() {
 		return movedWhy
 	}
-	return r.restart.lost
+	return s.lost
 }
 
 // judgeDisk holds the disk to the watermark.
-func (r *Replica) judgeDisk(w durable.Watermark, state *durable.State) {
-	if path := r.host.GetWatermark(); path != "" && path == r.restart.host.GetWatermark() {
-		w.Written = max(w.Written, r.core.Counter()) // It has voted nowhere else. A command has raised the counter.
+func (s *restart) judgeDisk(w durable.Watermark, state *durable.State) {
+	if path := s.here.GetWatermark(); path != "" && path == s.host.GetWatermark() {
+		w.Written = max(w.Written, s.core.Counter()) // It has voted nowhere else. A command has raised the counter.
 	}
 	age := w.Judge(state)
-	if r.restart.current = age == durable.Current; age == durable.Old && r.restart.lost == "" {
-		r.lose(fmt.Sprintf("its disk is old: it has cast vote %d since this machine started, and the disk knows of %d", w.Synced, r.core.Counter()))
+	if s.current = age == durable.Current; age == durable.Old && s.lost == "" {
+		s.lose(fmt.Sprintf("its disk is old: it has cast vote %d since this machine started, and the disk knows of %d", w.Synced, s.core.Counter()))
 	}
 }
 
 // watermark returns where the watermark belongs once all that has been stored is synced, or nil if it must stay.
-func (r *Replica) watermark() *durable.Watermark {
-	s := &r.restart
+func (s *restart) watermark() *durable.Watermark {
 	if s.forgot == 0 && (!s.current || s.lost != "") {
 		return nil
 	}
-	counter := max(r.core.Counter(), s.forgot)
-	return &durable.Watermark{Epoch: r.roster().Epoch, Incarnation: s.incarnation, Synced: counter, Written: counter}
+	counter := max(s.core.Counter(), s.forgot)
+	return &durable.Watermark{Epoch: s.roster().Epoch, Incarnation: s.incarnation, Synced: counter, Written: counter}
 }
 
 // answersNeeded returns how many peers must answer the probe. Of a certificate's other signers f may lie or have old disks too.
-func (r *Replica) answersNeeded() int {
-	roster := r.roster()
-	if r.restart.current {
+func (s *restart) answersNeeded() int {
+	roster := s.roster()
+	if s.current {
 		return roster.Quorum() - 1
 	}
 	return answersAfterReboot(roster)
@@ -93,17 +97,16 @@ func answersAfterReboot(roster *cert.Roster) int {
 	return max(roster.Quorum()-1, roster.N()-roster.Quorum()+roster.F()+1)
 }
 
-func (r *Replica) quorumAnswered() bool { return len(r.restart.remembering) >= r.roster().Quorum()-1 }
+func (s *restart) quorumAnswered() bool { return len(s.remembering) >= s.roster().Quorum()-1 }
 
-func (r *Replica) startProbe() {
-	s := &r.restart
-	s.nonce, s.answered, s.remembering, s.open = r.random.Uint64(), nil, nil, true
+func (s *restart) startProbe() {
+	s.nonce, s.answered, s.remembering, s.open = s.random.Uint64(), nil, nil, true
 }
 
-func (r *Replica) probe() {
-	if s := &r.restart; s.probing() {
-		silent := slices.DeleteFunc(slices.Clone(r.core.Others()), func(m ident.Member) bool { return slices.Contains(s.remembering, m) })
-		r.send(silent, probeMessage(s.nonce))
+func (s *restart) probe() {
+	if s.probing() {
+		silent := slices.DeleteFunc(slices.Clone(s.core.Others()), func(m ident.Member) bool { return slices.Contains(s.remembering, m) })
+		s.send(silent, probeMessage(s.nonce))
 	}
 }
 
@@ -112,127 +115,59 @@ func probeMessage(nonce uint64) *pb.PeerMessage {
 }
 
 // onProbe answers even while this controller's own probe is open, or all could wait for each other.
-func (r *Replica) onProbe(from ident.Member, p *peer, probe *pb.Probe) {
-	reply := &pb.ProbeReply{Nonce: probe.GetNonce(), Epoch: r.roster().Epoch, Remembers: r.mustRejoin() == "", TermEnd: r.core.TermEnd()}
-	reply.Lock, _ = r.core.Lock()
-	reply.Commit, _ = r.core.Target()
+func (s *restart) onProbe(from ident.Member, p *peer, probe *pb.Probe) {
+	reply := &pb.ProbeReply{Nonce: probe.GetNonce(), Epoch: s.roster().Epoch, Remembers: s.mustRejoin() == "", TermEnd: s.core.TermEnd()}
+	reply.Lock, _ = s.core.Lock()
+	reply.Commit, _ = s.core.Target()
 	reply.Yours = p.newest
-	r.sendTo(from, &pb.PeerMessage{Kind: &pb.PeerMessage_ProbeReply{ProbeReply: reply}})
-}
-
-func (r *Replica) onProbeReply(from ident.Member, reply *pb.ProbeReply) error {
-	s := &r.restart
-	// A peer in a later epoch leads the way there in answer to a ping, and is then asked again.
-	if !s.probing() || reply.GetNonce() != s.nonce || reply.Epoch > r.roster().Epoch || slices.Contains(s.remembering, from) {
-		return nil
-	}
-	yours := []*pb.Vote{reply.Yours}
-	for _, c := range []*pb.Certificate{reply.Commit, reply.Lock} {
-		if c == nil {
-			continue
-		}
-		if err := r.onCertificate(from, c); err != nil {
-			return err
-		}
-		if h, err := cert.ParseHeader(c.Header); err == nil && len(c.Votes) <= cert.MaxMembers {
-			yours = append(cert.Votes(c, &h), yours...)
-		}
-	}
-	if reply.TermEnd != nil {
-		if err := r.core.EndTerm(reply.TermEnd); err != nil {
-			return err
-		}
-	}
-	r.findForgotten(r.roster().Member(from).Name, yours)
-	if !slices.Contains(s.answered, from) {
-		s.answered = append(s.answered, from)
-	}
-	if reply.Remembers {
-		if s.remembering = append(s.remembering, from); len(s.remembering) == r.roster().Quorum()-1 {
-			s.quorate = r.awake
-		}
-	}
-	_, s.shown = r.core.Target()
-	return nil
+	s.sendTo(from, &pb.PeerMessage{Kind: &pb.PeerMessage_ProbeReply{ProbeReply: reply}})
 }
 
 // pastCounter reports whether an unverified vote claims to be one of this incarnation's that its disk does not know.
-func (r *Replica) pastCounter(e *pb.Endorsement) bool {
-	return ident.Member(e.GetMember()) == r.self.ID && e.Stamp.GetIncarnation() == r.restart.incarnation && e.Stamp.GetCounter() > r.core.Counter()
+func (s *restart) pastCounter(e *pb.Endorsement) bool {
+	return ident.Member(e.GetMember()) == s.self.ID && e.Stamp.GetIncarnation() == s.incarnation && e.Stamp.GetCounter() > s.core.Counter()
 }
 
 // findForgotten gives up the controller's promises if it did sign such a vote. One from before a recovery binds nobody: the
 // operators may have gone on from an old disk, and whoever kept that vote could then stop the controller at each start.
 // Only the first that looks forgotten is verified, since an honest holder has no false one before a true one.
-func (r *Replica) findForgotten(holder string, votes []*pb.Vote) {
+func (s *restart) findForgotten(holder string, votes []*pb.Vote) {
 	i := slices.IndexFunc(votes, func(v *pb.Vote) bool {
-		return v.GetEpoch() >= r.roster().LastRecovery && r.pastCounter(&pb.Endorsement{Member: v.GetMember(), Stamp: v.GetStamp()})
+		return v.GetEpoch() >= s.roster().LastRecovery && s.pastCounter(&pb.Endorsement{Member: v.GetMember(), Stamp: v.GetStamp()})
 	})
-	if i >= 0 && r.restart.lost == "" && cert.VerifyVote(r.self.Cluster, r.roster().Key(r.self.ID), votes[i]) == nil {
-		r.restart.forgot = votes[i].Stamp.Counter
-		r.lose(fmt.Sprintf("its disk is old: %s holds its vote %d, and the disk knows of %d", holder, r.restart.forgot, r.core.Counter()))
+	if i >= 0 && s.lost == "" && cert.VerifyVote(s.self.Cluster, s.roster().Key(s.self.ID), votes[i]) == nil {
+		s.forgot = votes[i].Stamp.Counter
+		s.lose(fmt.Sprintf("its disk is old: %s holds its vote %d, and the disk knows of %d", holder, s.forgot, s.core.Counter()))
 	}
 }
 
-func (r *Replica) belowShown() bool { return r.restart.shown.After(r.core.Base().Header.Mark()) }
+func (s *restart) belowShown() bool { return s.shown.After(s.core.Base().Header.Mark()) }
 
-func (r *Replica) lose(why string) {
-	r.restart.lost = why
-	r.core.Suspend()
-	r.storeMemory()
+func (s *restart) lose(why string) {
+	s.lost = why
+	s.core.Suspend()
+	s.disk.storeMemory()
 }
 
-// advanceRestart lets the controller vote as soon as it may.
-func (r *Replica) advanceRestart() {
-	s := &r.restart
-	if s.probing() && r.quorumAnswered() && len(s.answered) >= r.answersNeeded() {
-		until := s.quorate + 2*r.limits.Pulse
-		if s.open = len(s.remembering) < r.roster().N()-1 && r.awake < until; s.open {
-			r.wakeWhen(until)
-		}
-	}
-	if !r.member() || r.halted() || r.departed() || !r.core.Base().Checked() || r.disk.unsaved && r.mustRejoin() == "" {
-		r.core.Suspend()
-		return
-	}
-	named := r.head.View.Standing(r.self.ID).Incarnation
-	if s.lost == "" && named != s.incarnation {
-		r.lose("its disk is of an incarnation that the cluster does not name")
-	}
-	if r.mustRejoin() != "" {
-		r.rejoin(named)
-	}
-	if r.mustRejoin() == "" && !s.open && !r.belowShown() && !r.core.Voting() && !r.meeting() && !r.canvassing() && !r.undecided() {
-		r.settleHere()
-		r.peers.freshness.Forget()
-		r.core.Enfranchise(s.incarnation)
-		if !s.current { // A sync sets the watermark. Votes wait for it, even those that are only sent again.
-			s.current, r.disk.dirty, r.disk.sync = true, true, true
-		}
-		r.heartbeat = r.now
-	}
-}
-
-// rejoin asks for a new incarnation in place of the one that the head names, and takes it up once
+// askToRejoin asks for a new incarnation in place of the one that the head names, and takes it up once
 // the head names that. By then the controller has caught up to the block that holds the request.
-func (r *Replica) rejoin(named uint64) {
-	s := &r.restart
+func (s *restart) askToRejoin(named uint64) {
 	if s.rejoin != nil && s.rejoin.Rejoin.Incarnation == named {
-		if !r.disk.unsaved {
+		if !s.disk.unsaved {
 			s.incarnation, s.lost, s.open, s.rejoin, s.forgot = named, "", false, nil, 0
-			r.settleHere()
-			r.storeMemory()
+			s.settleHere()
+			s.disk.storeMemory()
 		}
 		return
 	}
 	// A request that waited at the peers for a quorum would outlive this run, and disown the right folder when that returns.
-	if r.behind() || !r.peers.freshness.Advancing(r.head.Header.Mark(), r.roster().Quorum()) {
+	if s.catchingUp.behind() || !s.peers.freshness.Advancing(s.head.Header.Mark(), s.roster().Quorum()) {
 		return
 	}
 	if s.rejoin == nil || s.rejoin.Rejoin.Replaces != named {
-		raw := evidence.SignRejoin(r.self.Cluster, r.self.Key, &pb.Rejoin{Member: uint32(r.self.ID), Replaces: named, Incarnation: r.random.Uint64()})
+		raw := evidence.SignRejoin(s.self.Cluster, s.self.Key, &pb.Rejoin{Member: uint32(s.self.ID), Replaces: named, Incarnation: s.random.Uint64()})
 		s.rejoin, _ = evidence.Parse(raw) // It was just made.
 	}
 	// The home holds it already, unless another request took its place or there was no room.
-	_ = r.home.Submit(r.awake, s.rejoin)
+	_ = s.home.Submit(s.awake, s.rejoin)
 }

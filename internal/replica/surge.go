@@ -20,7 +20,7 @@ func (r *Replica) countLoad(p *derive.Parcel) {
 
 // followLoad changes the limits when a surge begins or ends, and tells the lanes the load.
 func (r *Replica) followLoad() {
-	if r.behind() { // It verifies nothing, and would otherwise call the end of a surge that it cannot see.
+	if r.catchingUp.behind() { // It verifies nothing, and would otherwise call the end of a surge that it cannot see.
 		r.surge.Hold(r.awake)
 	}
 	r.surge.Advance(r.awake, float64(r.limits.Rate/evidence.ReportWork))

@@ -1,21 +1,30 @@
 package replica
 
 import (
-	"maps"
-	"slices"
-	"sort"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
+// recoveryOrder knows whether the order that began the epoch still holds.
+//
 // A controller halts if a witness proves that its epoch's recovery order is void; see cert.Lineage.Judge. So that this
 // comes before the first vote if it can, the driver asks the old controllers, and the replica waits for their answers.
 //
 // Controllers that an order gives up, with a loss, may be a quorum and come back later. What they certify after the new
 // epoch's first block does not count, or a site that returned would stop the cluster that had replaced it. That is a loss
 // all the same, so a controller that is shown one tells its operators.
+type recoveryOrder struct {
+	*shared
+	disk *disk
+
+	// beginning is the first version that the controller has seen of an epoch, if it saw that begin.
+	beginning cert.Header
+	outlived  outlived
+	// words is for withWords.
+	words *cert.Lineage
+}
 
 const (
 	// CanvassTime is how long after its start a controller waits for witnesses, if its order has no block yet.
@@ -29,17 +38,11 @@ type Testified struct{ Testimony *pb.Testimony }
 
 func (Testified) event() {}
 
-// unbegun reports whether the epoch is an order under which this controller knows of no certified block.
-func (r *Replica) unbegun() bool {
-	target, _ := r.core.Target()
-	return len(target.GetVotes()) == 0 && r.lineage.BeforeOrder() != nil
-}
-
-func (r *Replica) canvassing() bool {
-	if r.awake >= CanvassTime || !r.unbegun() {
+func (o *recoveryOrder) canvassing() bool {
+	if o.awake >= CanvassTime || !o.unbegun() {
 		return false
 	}
-	r.wakeWhen(CanvassTime)
+	o.wakeWhen(CanvassTime)
 	return true
 }
 
@@ -53,10 +56,10 @@ type outlived struct {
 }
 
 // noteBeginning stores the first version of an order's epoch. A controller that has not seen it leaves late versions to those that have.
-func (r *Replica) noteBeginning(h cert.Header) {
-	if anchor, _ := r.lineage.Anchor(); h.Epoch == anchor.Epoch && r.beginning.Epoch != h.Epoch && h.Height > anchor.Height && h.Height <= anchor.Height+firstBlocks {
-		if r.beginning = h; r.lineage.BeforeOrder() != nil {
-			r.storeMemory()
+func (o *recoveryOrder) noteBeginning(h cert.Header) {
+	if anchor, _ := o.lineage.Anchor(); h.Epoch == anchor.Epoch && o.beginning.Epoch != h.Epoch && h.Height > anchor.Height && h.Height <= anchor.Height+firstBlocks {
+		if o.beginning = h; o.lineage.BeforeOrder() != nil {
+			o.disk.storeMemory()
 		}
 	}
 }
@@ -69,115 +72,54 @@ type Loss struct {
 	First *pb.Certificate
 }
 
-// loss finds what an order that the head has not passed takes from the controller, whether it has followed that or refused it.
-func (r *Replica) loss() *Loss {
-	order, from := r.lineage, r.lineage.At(r.head.Header.Epoch)
-	if refused := r.recovery.refused; refused != nil && order.Roster().LastRecovery <= r.head.Header.Epoch {
-		order = refused
+func (o *recoveryOrder) inTime(v *cert.Verdict) bool {
+	if o.beginning.Epoch == o.roster().Epoch {
+		return v.Late <= o.beginning.Time
 	}
-	if from == nil || order.Roster().LastRecovery <= from.Epoch || order.At(from.Epoch) != from {
-		return nil
-	}
-	if known := r.status.Lost; known != nil && known.Order.Roster().Hash == order.Roster().Hash {
-		return known
-	}
-	for _, epoch := range slices.Sorted(maps.Keys(r.spines)) {
-		own := *r.spines[epoch]
-		if i := sort.Search(len(own), func(i int) bool { return order.Spares(own[i].header) != nil }); i < len(own) && epoch >= from.LastRecovery {
-			return &Loss{order, own[i].Certificate}
-		}
-	}
-	return nil
+	return v.Late == 0 || o.unbegun()
 }
 
-// testified follows a testimony's changes if they lead on from the lineage. Otherwise they may show a fork, a void order or a loss.
-func (r *Replica) testified(t *pb.Testimony) {
-	lineage := r.lineage
-	if r.halted() || !lineage.Suspects(t) && !lineage.Misses(t.GetNewest()) {
-		return
-	}
-	if unknown := lineage.Unknown(t.Changes); len(unknown) > 0 && r.ofThisLog(unknown[0].GetCertificate()) != nil {
-		r.witnessed(unknown[0].GetCertificate())
-	}
-	r.start(Normal, func() finished {
-		if next, _ := lineage.Advance(0, t.Changes); next != lineage {
-			return func(r *Replica) {
-				if r.newestKnown() == lineage {
-					_ = r.headFor(next) // There is no peer to blame for a void order.
-				}
-			}
-		}
-		verdict := lineage.Judge(t)
-		if verdict == nil {
-			late, proof := lineage.Outlived(t)
-			return func(r *Replica) {
-				if proof != nil && r.lineage == lineage {
-					r.noteOutlived(late, proof)
-				}
-			}
-		}
-		return func(r *Replica) {
-			switch {
-			case r.lineage != lineage || r.halted():
-			case r.inTime(verdict):
-				r.stop(r.haltForVoid(verdict))
-				r.storeMemory()
-				r.showFork()
-			default:
-				r.noteOutlived(verdict.Late, verdict.Proof)
-			}
-		}
-	})
-}
-
-func (r *Replica) inTime(v *cert.Verdict) bool {
-	if r.beginning.Epoch == r.roster().Epoch {
-		return v.Late <= r.beginning.Time
-	}
-	return v.Late == 0 || r.unbegun()
-}
-
-func (r *Replica) noteOutlived(late int64, proof *pb.Testimony) {
-	if epoch := r.roster().LastRecovery; r.outlived.epoch != epoch || late < r.outlived.time {
-		r.outlived, r.status.Outlived = outlived{epoch, late, proof, r.awake + CanvassTime}, late
+func (o *recoveryOrder) noteOutlived(late int64, proof *pb.Testimony) {
+	if epoch := o.roster().LastRecovery; o.outlived.epoch != epoch || late < o.outlived.time {
+		o.outlived, o.status.Outlived = outlived{epoch, late, proof, o.awake + CanvassTime}, late
 	}
 }
 
-func (r *Replica) showOutlived() {
-	if r.awake < r.outlived.until {
-		r.send(r.core.Others(), &pb.PeerMessage{Kind: &pb.PeerMessage_Fork{Fork: &pb.Fork{Voids: r.outlived.proof}}})
+func (o *recoveryOrder) showOutlived() {
+	if o.awake < o.outlived.until {
+		o.send(o.core.Others(), &pb.PeerMessage{Kind: &pb.PeerMessage_Fork{Fork: &pb.Fork{Voids: o.outlived.proof}}})
 	}
 }
 
 // storedBeginning is for a pb.Memory.
-func (r *Replica) storedBeginning() []byte {
-	if r.beginning.Epoch != r.roster().Epoch || r.lineage.BeforeOrder() == nil {
+func (o *recoveryOrder) storedBeginning() []byte {
+	if o.beginning.Epoch != o.roster().Epoch || o.lineage.BeforeOrder() == nil {
 		return nil
 	}
-	return r.beginning.Bytes()
+	return o.beginning.Bytes()
 }
 
-func (r *Replica) haltForVoid(v *cert.Verdict) halt {
+func (o *recoveryOrder) haltForVoid(v *cert.Verdict) halt {
 	if v == nil {
 		return halt{}
 	}
 	return halt{
-		epoch: r.roster().Epoch, fork: &pb.Fork{Voids: v.Proof}, late: v.Late,
-		untilBegun: v.Late != 0 && r.unbegun() && r.beginning.Epoch != r.roster().Epoch,
+		epoch: o.roster().Epoch, fork: &pb.Fork{Voids: v.Proof}, late: v.Late,
+		untilBegun: v.Late != 0 && o.unbegun() && o.beginning.Epoch != o.roster().Epoch,
 		why:        v.Err.Error() + "; only another recovery ends this",
 	}
 }
 
 // heedBeginning ends the halt of a controller that had started late, and took an epoch that had begun for one that had not.
-func (r *Replica) heedBeginning(shown *pb.Certificate) {
-	roster := r.roster()
-	r.start(Normal, func() finished {
+func (o *recoveryOrder) heedBeginning(shown *pb.Certificate) {
+	roster := o.roster()
+	o.start(Normal, func() finished {
 		_, err := roster.VerifyCommit(shown)
 		return func(r *Replica) {
 			if err == nil && roster == r.roster() && r.halt.untilBegun {
-				r.noteOutlived(r.halt.late, r.halt.fork.GetVoids())
+				r.recoveryOrder.noteOutlived(r.halt.late, r.halt.fork.GetVoids())
 				r.halt = halt{fork: new(pb.Fork)} // An empty proof takes the stored one's place.
-				r.storeMemory()
+				r.disk.storeMemory()
 				_ = r.core.Learn(cert.Bare(shown)) // It has been verified.
 			}
 		}

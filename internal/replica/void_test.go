@@ -62,7 +62,7 @@ func TestAMemberThatMissedTheFirstBlockPassesAWitnessOn(t *testing.T) {
 	c, saved := overtaken(t)
 	c.begin(1, 2, 3)
 	c.begin(4)
-	c.member(4).beginning = cert.Header{} // As after a transfer of the view.
+	c.member(4).recoveryOrder.beginning = cert.Header{} // As after a transfer of the view.
 	c.step(c.member(4), Witnessed{Certificate: saved})
 	c.run(time.Second)
 	for _, m := range c.members[:3] {
