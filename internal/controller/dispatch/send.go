@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/backoff"
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -47,7 +48,7 @@ func (d *Dispatcher) send(now time.Time, r *round, certificate *pb.DecisionSeal,
 			if now.Sub(last.at) <= last.pause {
 				continue
 			}
-			pause = max(pause, min(2*last.pause, longestPause))
+			pause = max(pause, backoff.Doubling{Longest: longestPause}.Next(last.pause))
 		}
 		recent[sw], due = sending{digest, now, pause}, append(due, sw)
 	}

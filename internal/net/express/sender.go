@@ -3,6 +3,8 @@ package express
 import (
 	"slices"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/process/backoff"
 )
 
 const (
@@ -78,7 +80,7 @@ func (s *sender) rest(now time.Time, sent time.Duration) {
 	if now.Sub(s.resumed) > provenAfter {
 		s.rested = 0
 	}
-	s.rested = min(max(2*s.rested, leastRest), mostRest)
+	s.rested = backoff.Doubling{First: leastRest, Longest: mostRest}.Next(s.rested)
 	s.frames, s.carried, s.flushed = nil, s.end, s.end
 	s.resting, s.wakes, s.owed = true, sent+s.rested, s.end
 }
