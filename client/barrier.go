@@ -1,13 +1,12 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/query/vouch"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -24,8 +23,8 @@ func (c *Client) barrier(ctx context.Context, from string) (head, error) {
 	return c.barriers.Do(ctx, func() (head, error) { return c.pollNewestMembers("", c.pollBarrier) })
 }
 
-// pollBarrier has all of m pass a barrier, of whom f may lie. It waits for 2f+1 and takes the middle
-// version: an honest controller has reached it, and an honest one has vouched for it or an older one.
+// pollBarrier has all of m pass a barrier, of whom f may lie. It waits for 2f+1, since it has no view
+// of its own, and liars could otherwise name a version that does not exist.
 func (c *Client) pollBarrier(m *members, f, quorum int) (head, error) {
 	ctx, cancel := c.forBarrier()
 	defer func() { time.AfterFunc(headLinger, cancel) }()
@@ -35,19 +34,20 @@ func (c *Client) pollBarrier(m *members, f, quorum int) (head, error) {
 		go func() { incoming <- c.askHead(ctx, m, p, &pb.HeadRequest{Barrier: true}) }()
 	}
 	var passed []*pb.HeadResponse
+	var versions []uint64
 	var failures []error
 	for len(passed) <= 2*f && len(m.peers)-len(failures) > 2*f && c.members.Load().lineage == m.lineage {
 		if r := <-incoming; r.err != nil {
 			failures = append(failures, r.err)
 		} else {
-			passed = append(passed, r.HeadResponse)
+			passed, versions = append(passed, r.HeadResponse), append(versions, r.Version)
 		}
 	}
 	if len(passed) <= 2*f {
 		return h, finalError{fmt.Errorf("%w: a linearizable read needs %d controllers that are in touch with a quorum:\n%w", ErrUnavailable, 2*f+1, errors.Join(failures...))}
 	}
-	slices.SortFunc(passed, func(a, b *pb.HeadResponse) int { return cmp.Compare(a.Version, b.Version) })
-	h.version, h.backed, h.took = passed[f].Version, backedBy(passed, f, quorum), time.Since(h.began)
+	h.version, _ = vouch.Linearizable(versions, f)
+	h.backed, h.took = tallyOf(passed, h.began, f, quorum).Saved(), time.Since(h.began)
 	return h, nil
 }
 

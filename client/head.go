@@ -331,19 +331,11 @@ func (c *Client) askHead(ctx context.Context, m *members, p *peer, req *pb.HeadR
 // lacks on disk. f+1 of those must be of that version or an older one, so that one is honest.
 func (h *head) judge(replies []*pb.HeadResponse, f, quorum int) {
 	slices.SortFunc(replies, func(a, b *pb.HeadResponse) int { return cmp.Compare(b.Version, a.Version) })
-	h.version, h.stale, h.backed = replies[min(f, len(replies)-1)].Version, true, backedBy(replies, f, quorum)
-	if len(replies) < quorum {
-		return
-	}
-	vouched := claimedBy(replies, f+1, false)
-	var leases []time.Duration
-	for _, r := range replies {
-		if !r.Stale && r.Version <= vouched {
-			leases = append(leases, r.FreshFor.AsDuration())
-		}
-	}
-	if slices.Sort(leases); len(leases) > f {
-		h.version, h.stale, h.lease = vouched, false, leases[len(leases)-1-f]
+	tally := tallyOf(replies, h.began, f, quorum)
+	h.version, h.stale, h.backed = replies[min(f, len(replies)-1)].Version, true, tally.Saved()
+	backed := tally.Backed()
+	if until, fresh := tally.FreshUntil(backed, 0); fresh && len(replies) >= quorum {
+		h.version, h.stale, h.lease = backed, false, until.Sub(h.began)
 	}
 }
 

@@ -7,34 +7,27 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/process/backoff"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/query/vouch"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// This file has the one test of "saved". A certificate does not pass it: that may be on one disk alone, from which a stale
-// or lying controller shows it. A version is saved once f+1 controllers, and so an honest one, have called it or a later one
-// fresh, since an honest one does that only when a quorum has it on disk. Where none is fresh, it is saved once a quorum show it, since each
-// shows only what its own disk has. No receipt and no fresh tag is given before.
+// No receipt and no fresh tag is given for a version before a vouch.Tally has called it saved.
 
 // savedPolls spaces the polls that wait for a version to be saved.
 var savedPolls = backoff.Doubling{First: 4 * time.Millisecond, Longest: 200 * time.Millisecond}
 
-// claimedBy returns the newest version that so many replies have reached, or 0. Stale ones count only if asked for.
-func claimedBy(replies []*pb.HeadResponse, many int, staleToo bool) uint64 {
-	var versions []uint64
+// tallyOf counts the replies to a poll that began at some time.
+func tallyOf(replies []*pb.HeadResponse, began time.Time, f, quorum int) *vouch.Tally {
+	t := &vouch.Tally{F: f, Quorum: quorum}
 	for _, r := range replies {
-		if staleToo || !r.Stale {
-			versions = append(versions, r.Version)
+		w := new(vouch.Word)
+		if t.Words = append(t.Words, w); r.Stale {
+			w.Shows(r.Version)
+		} else {
+			w.Grants(vouch.Lease{Version: r.Version, Until: began.Add(r.FreshFor.AsDuration())})
 		}
 	}
-	if slices.Sort(versions); len(versions) < many {
-		return 0
-	}
-	return versions[len(versions)-many]
-}
-
-// backedBy returns the newest version that some replies show to be saved, if f of them may be lies. A lone server is no quorum.
-func backedBy(replies []*pb.HeadResponse, f, quorum int) uint64 {
-	return max(claimedBy(replies, f+1, false), claimedBy(replies, quorum, quorum > 1))
+	return t
 }
 
 // IsSaved reports whether a quorum is known to have the version of an answer on disk. That holds for every fresh one. It asks

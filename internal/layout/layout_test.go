@@ -9,7 +9,7 @@ import (
 )
 
 // pure are the packages that the simulator replays from a seed.
-var pure = internal("controller/delivery controller/paths replica replica/blocktime replica/catchup replica/consensus replica/derive replica/durable replica/home replica/lanes replica/pace replica/police signed/cert signed/evidence state/accuse state/adjacency state/costs state/fabric state/fact state/merkle state/plan state/route state/segment state/view switches/pipeline switches/relay switches/reporter")
+var pure = internal("controller/delivery controller/paths query/vouch replica replica/blocktime replica/catchup replica/consensus replica/derive replica/durable replica/home replica/lanes replica/pace replica/police signed/cert signed/evidence state/accuse state/adjacency state/costs state/fabric state/fact state/merkle state/plan state/route state/segment state/view switches/pipeline switches/relay switches/reporter")
 
 func internal(names string) (packages []string) {
 	for name := range strings.FieldsSeq(names) {

@@ -11,7 +11,7 @@ import (
 )
 
 // A version comes from one controller, which may lie or be stale. So it may be certified and yet be on too few disks to
-// be shown after a crash. Readers get it once f+1 controllers, and so an honest one, have called it or a later one fresh.
+// be shown after a crash. Readers get it once the tally calls it saved.
 //
 // They also get it once it has waited for a promise. Whoever is fresh from then on has it backed, and if nobody is, a stale
 // reader is owed the best there is.
@@ -37,13 +37,7 @@ func (f *Follower) release() time.Duration {
 	if len(f.postponed) == 0 {
 		return maxSleep
 	}
-	sources := *f.sources.Load()
-	said := make([]uint64, len(sources))
-	for i, s := range sources {
-		said[i] = s.backed
-	}
-	slices.Sort(said)
-	for backed := said[len(said)-1-sources[0].roster.F()]; len(f.postponed) > 0; f.postponed = slices.Delete(f.postponed, 0, 1) {
+	for backed := f.tally.Saved(); len(f.postponed) > 0; f.postponed = slices.Delete(f.postponed, 0, 1) {
 		next := &f.postponed[0]
 		if left := f.promise() - time.Since(next.since); next.to.Version() > backed && left > 0 {
 			return left
@@ -89,7 +83,7 @@ func (f *Follower) receiveBacking(ctx context.Context, s *source) {
 	for pace := time.Tick(backingGap); stream.Receive(); <-pace {
 		version := stream.Msg().Version
 		f.post(ctx, func() error {
-			s.backed = max(s.backed, version)
+			s.word.Backs(version)
 			return nil
 		})
 	}

@@ -3,10 +3,10 @@ package follow
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/query/vouch"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -37,8 +37,8 @@ func (f *Follower) Barrier(ctx context.Context) error {
 	return err
 }
 
-// confirm has every controller pass a barrier of its own, and waits until the newest version is as new
-// as f+1 of their answers, of which one is honest. It gives up when the members change.
+// confirm has every controller pass a barrier of its own, and waits until their answers
+// make the newest version linearizable. It gives up when the members change.
 func (f *Follower) confirm(ctx context.Context) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -52,14 +52,15 @@ func (f *Follower) confirm(ctx context.Context) bool {
 			}
 		}()
 	}
-	for confirmed := []uint64{}; f.Ring.Lineage().Roster().Epoch == roster.Epoch; slices.Sort(confirmed) {
+	for passed := []uint64{}; f.Ring.Lineage().Roster().Epoch == roster.Epoch; {
 		changed := f.Ring.Changed()
-		if v := f.Ring.Latest(); v != nil && v.Header.Epoch == roster.Epoch && len(confirmed) > roster.F() && confirmed[roster.F()] <= v.Header.Version() {
+		least, known := vouch.Linearizable(passed, roster.F())
+		if v := f.Ring.Latest(); v != nil && v.Header.Epoch == roster.Epoch && known && least <= v.Header.Version() {
 			return true
 		}
 		select {
 		case version := <-answers:
-			confirmed = append(confirmed, version)
+			passed = append(passed, version)
 		case <-changed:
 		case <-ctx.Done():
 			return false

@@ -24,6 +24,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/coalesce"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/query/vouch"
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -79,6 +80,7 @@ type Follower struct {
 	have    durable.Head
 	target  durable.Head // the highest certificate seen, without its view
 	series  lookup.Series
+	tally   vouch.Tally // of the sources
 	fresh   bool
 	// promised is the promise under which freshness was last judged.
 	promised time.Duration
@@ -163,8 +165,10 @@ func (f *Follower) post(ctx context.Context, event func() error) {
 // meet makes the members of a roster the sources.
 func (f *Follower) meet(roster *cert.Roster) {
 	var sources []*source
+	f.tally = vouch.Tally{F: roster.F(), Quorum: roster.Quorum()}
 	for _, m := range roster.Members {
-		sources = append(sources, &source{Member: m, roster: roster, api: remote.Controller(f.config.Identity, f.config.Dial, &m), fetches: make(chan struct{}, maxFetches)})
+		s := &source{Member: m, roster: roster, api: remote.Controller(f.config.Identity, f.config.Dial, &m), fetches: make(chan struct{}, maxFetches)}
+		sources, f.tally.Words = append(sources, s), append(f.tally.Words, &s.word)
 	}
 	f.sources.Store(&sources)
 }

@@ -29,7 +29,7 @@ func (f *Follower) judge() {
 	roster, sources := f.Ring.Lineage().Roster(), *f.sources.Load()
 	promise := f.promise()
 	until := f.Ring.FreshUntil().Add(min(promise-f.promised, 0))
-	if leased := freshUntil(sources, f.shown, roster.F(), promise); f.have.Header.Epoch == roster.Epoch && leased.After(until) {
+	if leased, _ := f.tally.FreshUntil(f.shown, promise); f.have.Header.Epoch == roster.Epoch && leased.After(until) {
 		until = leased
 	}
 	if f.promised = promise; !until.Equal(f.Ring.FreshUntil()) {

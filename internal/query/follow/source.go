@@ -3,10 +3,10 @@ package follow
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/remote"
+	"github.com/cairn-sdn/cairn/internal/query/vouch"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -23,8 +23,6 @@ const (
 	fetchTimeout = 30 * time.Second
 	// maxFetches bounds the requests that one controller can leave unanswered.
 	maxFetches = 32
-	// maxLeases covers a promise of some seconds.
-	maxLeases = 64
 )
 
 // source is one controller.
@@ -38,26 +36,16 @@ type source struct {
 	fetches  chan struct{}
 
 	// Only the follower's loop touches these.
-	leases  []lease
+	word    vouch.Word
 	failure error
 	// stale says that its last poll had an answer, which called it stale.
 	stale bool
 	// roundTrip is 0 until it has answered.
 	roundTrip   time.Duration
 	noTailUntil time.Time
-	// backed is the newest version that it has called fresh, and backing is set while it streams those.
-	backed         uint64
+	// backing is set while it streams the versions that it calls fresh.
 	backing        bool
 	noBackingUntil time.Time
-}
-
-// lease is a controller's word that a version may pass for fresh until some time. The time counts
-// from when the question was sent, so it ends no later than the controller's own.
-type lease struct {
-	version uint64
-	until   time.Time
-	// promise is the one that it was given under. A shorter one takes as much off it.
-	promise time.Duration
 }
 
 // offer is a controller's answer to a poll, checked.
@@ -65,7 +53,7 @@ type offer struct {
 	lineage *cert.Lineage
 	// head has no view. Its certificate is nil if there was none, or it was not needed.
 	head  durable.Head
-	lease lease
+	lease vouch.Lease
 	stale bool
 	took  time.Duration
 	// failure says why there was no answer, and lie what was false in it.
@@ -106,7 +94,7 @@ func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *
 	case err != nil:
 		o.lie = fmt.Errorf("its certificate: %w", err)
 	case !reply.Stale:
-		o.lease = lease{claimed.Version(), sent.Add(min(reply.FreshFor.AsDuration(), promise)), promise}
+		o.lease = vouch.Lease{Version: claimed.Version(), Until: sent.Add(min(reply.FreshFor.AsDuration(), promise)), Promise: promise}
 	}
 	return o
 }
@@ -116,21 +104,6 @@ func (s *source) note(now time.Time, o offer) {
 	if s.failure, s.stale = o.failure, o.stale; o.failure == nil {
 		s.roundTrip = remote.Estimate(s.roundTrip, o.took)
 	}
-	s.backed = max(s.backed, o.lease.version)
-	s.leases = slices.DeleteFunc(append(s.leases, o.lease), func(l lease) bool { return !l.until.After(now) })
-	s.leases = s.leases[max(0, len(s.leases)-maxLeases):]
-}
-
-// freshUntil returns until when f+1 controllers, and so an honest one, call a version fresh.
-func freshUntil(sources []*source, version uint64, f int, promise time.Duration) time.Time {
-	ends := make([]time.Time, len(sources))
-	for i, s := range sources {
-		for _, l := range s.leases {
-			if until := l.until.Add(min(promise-l.promise, 0)); l.version <= version && until.After(ends[i]) {
-				ends[i] = until
-			}
-		}
-	}
-	slices.SortFunc(ends, time.Time.Compare)
-	return ends[len(ends)-1-f]
+	s.word.Grants(o.lease)
+	s.word.Expire(now)
 }
