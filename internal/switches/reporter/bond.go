@@ -36,56 +36,56 @@ func farEndOf(e fact.End) farEnd { return farEnd{e.Switch, e.Name} }
 func (b *bond) doubted() bool { return b.formed && !b.shaken }
 
 // bind takes a finished handshake, and reports whether it shows that the cable has moved.
-func (m *Machine) bind(p *port, peer fact.End, key keys.Public[keys.Switch]) (moved bool) {
+func (ls *links) bind(p *port, peer fact.End, key keys.Public[keys.Switch]) (moved bool) {
 	far := farEndOf(peer)
 	moved = p.bond.far != farEnd{} && p.bond.far != far
 	p.bond = bond{formed: true, far: far, key: key, shaken: true}
 	if p.gate.far != far {
-		m.shutGate(p)
+		ls.gates.shut(p)
 	}
 	return moved
 }
 
 // doubt gives a bond a deadline, unless it has one.
-func (m *Machine) doubt(p *port, until time.Time) {
+func (ls *links) doubt(p *port, until time.Time) {
 	b := &p.bond
 	if b.formed && !b.doubted() {
-		b.until, m.ports.wake = until, earliest(m.ports.wake, until)
+		b.until, ls.ports.wake = until, earliest(ls.ports.wake, until)
 	}
 	b.shaken = false
 }
 
 // inherit leaves of a bond only what a new run would know: that the link may be up.
 // With no keep-alives there are no greetings, so the deadline waits for the boot.
-func (m *Machine) inherit(p *port) {
+func (ls *links) inherit(p *port) {
 	b := &p.bond
 	*b = bond{formed: true}
-	if m.config.KeepAlive != 0 {
-		b.until = m.now.Add(restartGrace)
+	if ls.config.KeepAlive != 0 {
+		b.until = ls.now.Add(restartGrace)
 	}
 }
 
 // recall takes the "up" that an earlier boot has left in the view. It may stand only while the port's
 // bond is with that same neighbour.
-func (m *Machine) recall(p *port, peer fact.End) {
+func (ls *links) recall(p *port, peer fact.End) {
 	b, far := &p.bond, farEndOf(peer)
 	if b.formed && b.far == (farEnd{}) {
 		b.far = far
 		if b.until.IsZero() {
-			b.until = m.now.Add(restartGrace)
-			m.ports.wake = earliest(m.ports.wake, b.until)
+			b.until = ls.now.Add(restartGrace)
+			ls.ports.wake = earliest(ls.ports.wake, b.until)
 		}
 	}
 	if p.mayBeUp = true; b.far != far {
 		p.peer = fact.End{}
-		m.retract(p)
+		ls.retract(p)
 	}
 }
 
-func (m *Machine) tickBond(p *port) {
-	if b := &p.bond; b.doubted() && m.due(b.until) {
+func (ls *links) tickBond(p *port) {
+	if b := &p.bond; b.doubted() && ls.due(b.until) {
 		if *b = (bond{}); p.mayBeUp {
-			m.retract(p)
+			ls.retract(p)
 		}
 	}
 }

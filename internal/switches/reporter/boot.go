@@ -47,17 +47,17 @@ func (m *Machine) tickBoot() {
 		m.sign(&pb.Report{Nonce: s.nonce[:]}, new(report))
 		if bytes.HasPrefix(s.saved.Nonce[:], []byte(claimPrefix)) {
 			s.claim = claim{2, m.now.Add(gatherFor)}
-			m.offerAll()
+			m.links.offerAll()
 		}
 	}
-	if m.due(s.claim.gatherUntil) && !m.late() && slices.ContainsFunc(m.ports.all, func(p *port) bool { return p.held != nil }) {
+	if m.due(s.claim.gatherUntil) && !m.stream.late() && slices.ContainsFunc(m.ports.all, func(p *port) bool { return p.held != nil }) {
 		s.claim.gatherUntil = m.now.Add(gatherFor) // A neighbour has answered, and its key is on the way.
 	}
-	if until := s.claim.gatherUntil; !until.IsZero() && (m.due(until) || len(s.window) == 0 || !slices.ContainsFunc(m.ports.all, m.mayYetAgree)) {
+	if until := s.claim.gatherUntil; !until.IsZero() && (m.due(until) || len(s.window) == 0 || !slices.ContainsFunc(m.ports.all, m.links.mayYetAgree)) {
 		d := draft{bulk: true}
-		m.draftPorts(&d)
-		if m.draftLostTable(&d); len(m.flows.express) <= maxRiders { // These say whether the links may carry services.
-			m.flows.express = m.draftChanges(&d, m.flows.express)
+		m.ports.draft(&d)
+		if m.flows.draftLostTable(&d); len(m.flows.express) <= maxRiders { // These say whether the links may carry services.
+			m.flows.express = m.flows.draftChanges(&d, m.flows.express)
 			m.flows.unconfirmed += d.flows
 		}
 		s.claim.gatherUntil = time.Time{}
@@ -65,31 +65,11 @@ func (m *Machine) tickBoot() {
 	}
 }
 
-// draftLostTable replaces the view's flows with the few that a switch has after a loss of power, if they all fit.
-// That spares it a deletion for each of the old ones. The links wait for this report, so only a handful of flows may make it bulk.
-func (m *Machine) draftLostTable(d *draft) {
-	n, table := m.flows.entries.Len(), *d
-	table.bulk = n <= maxRiders || d.size > MaxSmall
-	if !m.flows.listing.complete() || int64(2*n) >= m.stream.saved.Flows ||
-		!table.add(&pb.Observation{Kind: &pb.Observation_FlowsClear{FlowsClear: &pb.FlowsClear{}}}) {
-		return
-	}
-	for i := range n {
-		if !table.add((&flowChange{Flow: m.flows.at(i).Flow}).observation()) {
-			return
-		}
-	}
-	*d = table
-	m.forgetFlowChanges()
-}
-
-func (m *Machine) mayYetAgree(p *port) bool { return p.phase == offering || m.health(p) == unknown }
-
 // claimSaved takes a receipt for some of the claim.
 func (m *Machine) claimSaved() {
 	if s := &m.stream; s.saved.Seq+1 == s.claim.reports {
 		s.booted, s.bootedAt, s.claim = true, m.now, claim{}
-		m.offerAll()
+		m.links.offerAll()
 		m.courier.forgive()
 		m.surveyAfterBoot()
 	}
@@ -105,26 +85,8 @@ func (m *Machine) claimPassed(before fact.Stream) {
 		s.claim = claim{}
 		m.claimLost()
 		m.dropWindow()
-		m.resetPorts()
+		m.links.reset()
 	}
-}
-
-// offerAll shakes hands on every working link that has no statement of this boot. The view keeps the old
-// statements meanwhile, so no link drops. Dark ports are left to the survey, as most are down in the view already.
-func (m *Machine) offerAll() {
-	for _, p := range m.ports.all {
-		if m.health(p) == working && (p.phase == undecided || p.phase == offering) {
-			m.offer(p)
-		}
-	}
-}
-
-// raise moves a port's counter on, for a new offer or statement.
-func (m *Machine) raise(p *port) {
-	if m.stream.booted {
-		p.n = max(p.n, claimCounters)
-	}
-	p.n++
 }
 
 // avoidStale gives the place of a carrier that has refused a booting switch to the nearest home that is at work.

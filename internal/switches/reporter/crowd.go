@@ -20,16 +20,16 @@ const (
 	unplanned
 )
 
-func (m *Machine) wireTag(p *port) wireTag {
-	wire, planned := m.wiring.wires[p.name]
+func (w *wiringWatch) wireTag(p *port) wireTag {
+	wire, planned := w.wires[p.name]
 	switch {
-	case m.wiring.wires == nil:
+	case w.wires == nil:
 		return planUnread
 	case !planned:
 		return unplanned
 	}
 	if far := (farEnd{wire.Peer, wire.PeerPort}); far != p.pulse.tagged {
-		p.pulse.tagged, p.pulse.tag = far, max(far.hash()+farEnd{m.stream.id, p.name}.hash(), unplanned+1)
+		p.pulse.tagged, p.pulse.tag = far, max(far.hash()+farEnd{w.stream.id, p.name}.hash(), unplanned+1)
 	}
 	return p.pulse.tag
 }
@@ -60,19 +60,19 @@ func (own wireTag) standingOf(other wireTag) standing {
 
 // interrupts reports whether a keep-alive is a third agent's. A stranger waits for as long as a likelier partner's link
 // holds or its gate is open, and an equal while the partner is on time. The partner's numbers go on under a new nonce.
-func (m *Machine) interrupts(p *port, alive *pb.LinkKeepAlive) bool {
+func (ka *keepAlives) interrupts(p *port, alive *pb.LinkKeepAlive) bool {
 	k := &p.pulse
 	if alive.Nonce == k.partner {
 		return false
 	}
-	own := m.wireTag(p)
+	own := ka.wiring.wireTag(p)
 	switch sender, partner := own.standingOf(wireTag(alive.Wire)), own.standingOf(k.partnersTag); {
 	case sender > partner:
 		return false
 	case sender == stranger && partner > stranger:
 		return k.health == working || p.gate.open()
 	}
-	return m.now.Before(k.engagedUntil) && (alive.Heard != k.nonce || alive.Seq-k.newest > maxAnswers)
+	return ka.now.Before(k.engagedUntil) && (alive.Heard != k.nonce || alive.Seq-k.newest > maxAnswers)
 }
 
 // overhears reports whether a keep-alive answers another agent that this port has just heard.

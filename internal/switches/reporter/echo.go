@@ -11,7 +11,7 @@ func (m *Machine) Echoed(now time.Time, name string) {
 	if p == nil || !p.gate.open() {
 		return
 	}
-	m.excuse(p)
+	m.keepAlives.excuse(p)
 	g := &p.gate
 	// An earlier run's gate may be for a key that the plan has since replaced.
 	if enrolled := m.peers.keys[g.far.sw].verifier; m.wiring.neighbours[g.far.sw].proved && !g.confirmed {
@@ -19,13 +19,13 @@ func (m *Machine) Echoed(now time.Time, name string) {
 			return
 		}
 	}
-	if g.echoedUntil = now.Add(m.holdTime()); g.echoedUntil.After(g.until) {
+	if g.echoedUntil = now.Add(m.keepAlives.holdTime()); g.echoedUntil.After(g.until) {
 		g.until = g.echoedUntil
 	}
 }
 
 // SetStall takes the longest time for which the switch may pass no frame though it works. Both ends of its links wait at least so long.
-func (m *Machine) SetStall(d time.Duration) { m.ports.stall = min(d, restartGrace) }
+func (m *Machine) SetStall(d time.Duration) { m.keepAlives.stall = min(d, restartGrace) }
 
 // Resting takes proof that the switch at a port's far end answers, and that its agent stopped in order. It counts as a farewell,
 // once for each time that the agent falls silent.

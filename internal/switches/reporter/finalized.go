@@ -34,19 +34,19 @@ func (r *rulesWatch) losesEntries() bool {
 }
 
 // miscounted reports whether all is saved, and yet the view has another number of flows than the switch.
-func (m *Machine) miscounted() bool {
-	return m.survey.done() && m.flows.idle() && m.flows.unconfirmed == 0 && m.stream.saved.Flows != int64(m.flows.entries.Len())
+func (s *survey) miscounted() bool {
+	return s.done() && s.flows.idle() && s.flows.unconfirmed == 0 && s.stream.saved.Flows != int64(s.flows.entries.Len())
 }
 
 // tickRules asks for the rules, and returns when to ask again. A switch that installs has several entries, so the count
 // shows their loss, and a whole network need not ask as it boots.
 func (m *Machine) tickRules() (wake time.Time) {
 	r := &m.rules
-	if !m.stream.booted || !r.hasEntries || r.proved >= evidence.Rules4 || r.proved == 0 && m.config.Installs && !m.miscounted() {
+	if !m.stream.booted || !r.hasEntries || r.proved >= evidence.Rules4 || r.proved == 0 && m.config.Installs && !m.survey.miscounted() {
 		return wake
 	}
 	if m.atMostEvery(askRulesEvery, &r.askedAt) {
-		m.askAll(&pb.RecordQuery{Scope: &pb.RecordScope{Standings: true}})
+		m.uplink.askAll(&pb.RecordQuery{Scope: &pb.RecordScope{Standings: true}})
 	}
 	return r.askedAt.Add(askRulesEvery)
 }
@@ -56,17 +56,17 @@ func (m *Machine) rulesSeen(rules evidence.Rules) {
 	if rules == r.proved {
 		return
 	}
-	lost := r.losesEntries() || r.hasEntries && m.miscounted()
+	lost := r.losesEntries() || r.hasEntries && m.survey.miscounted()
 	if r.proved = rules; r.losesEntries() {
-		m.queueFlow(placeholder, false, 0)
+		m.flows.enqueue(placeholder, false, 0)
 	} else if lost {
 		m.Reconcile(m.now, 0)
 	}
 }
 
 // keepPlaceholder follows the removal of a flow. That of any entry takes the placeholder along, though other entries are still missing.
-func (m *Machine) keepPlaceholder(removed Flow) {
-	if m.rules.losesEntries() && (removed.isEntry() || removed.key == placeholder.key) {
-		m.queueFlow(placeholder, false, 0)
+func (t *flowTable) keepPlaceholder(removed Flow) {
+	if t.rules.losesEntries() && (removed.isEntry() || removed.key == placeholder.key) {
+		t.enqueue(placeholder, false, 0)
 	}
 }

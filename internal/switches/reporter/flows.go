@@ -44,6 +44,11 @@ func encodeFlow(f *pb.Flow) Flow {
 
 // flowTable is the switch's flows, and the changes to them that are not signed yet.
 type flowTable struct {
+	*shared
+	rules  *rulesWatch
+	stream *stream
+	survey *survey
+
 	// entries is in no order.
 	entries packed.Table[flowMarks]
 	// The queues are oldest first, and queued finds a flow's change in them. Express has the changes of
@@ -119,9 +124,9 @@ func (m *Machine) TakesRules() bool {
 func (m *Machine) SetFlow(now time.Time, f Flow, tag Tag) {
 	m.now = now
 	m.flows.listing.overtake(f)
-	if m.keepFlow(f) || tag != 0 {
+	if m.flows.keep(f) || tag != 0 {
 		m.stream.hurry()
-		m.queueFlow(f, false, tag)
+		m.flows.enqueue(f, false, tag)
 	}
 }
 
@@ -130,32 +135,30 @@ func (m *Machine) DeleteFlow(now time.Time, f Flow, tag Tag) {
 	m.now = now
 	m.flows.listing.overtake(f)
 	m.stream.hurry()
-	m.deleteFlow(f, tag)
+	m.flows.remove(f, tag)
 }
 
-// keepFlow puts a flow in the table, and reports whether that is a change.
-func (m *Machine) keepFlow(f Flow) bool {
-	t := &m.flows
+// keep puts a flow in the table, and reports whether that is a change.
+func (t *flowTable) keep(f Flow) bool {
 	if e, found := t.find(f); found && e.value == f.value {
 		e.listed = t.listing.number
 		return false
 	}
-	m.rules.hasEntries = m.rules.hasEntries || f.cairns && f.isEntry()
-	t.entries.Put(f.key, f.value, flowMarks{f.cairns, t.listing.number, m.survey.number})
+	t.rules.hasEntries = t.rules.hasEntries || f.cairns && f.isEntry()
+	t.entries.Put(f.key, f.value, flowMarks{f.cairns, t.listing.number, t.survey.number})
 	return true
 }
 
-func (m *Machine) deleteFlow(f Flow, tag Tag) {
-	if e, found := m.flows.find(f); found {
+func (t *flowTable) remove(f Flow, tag Tag) {
+	if e, found := t.find(f); found {
 		f.cairns = e.cairns
 	}
-	if m.flows.entries.Delete(f.key) || tag != 0 {
-		m.queueFlow(f, true, tag)
+	if t.entries.Delete(f.key) || tag != 0 {
+		t.enqueue(f, true, tag)
 	}
 }
 
-func (m *Machine) queueFlow(f Flow, gone bool, tag Tag) {
-	t := &m.flows
+func (t *flowTable) enqueue(f Flow, gone bool, tag Tag) {
 	c := t.queued[f.key]
 	if c == nil {
 		c = new(flowChange)
@@ -168,12 +171,12 @@ func (m *Machine) queueFlow(f Flow, gone bool, tag Tag) {
 	t.count(c, -1)
 	c.Flow, c.gone, c.tags = f, gone, appendTag(c.tags, tag)
 	if t.count(c, +1); t.deletes > maxQueuedDeletes {
-		if m.forgetFlowChanges(); m.stream.booted {
-			m.surveyFlows()
+		if t.forgetChanges(); t.stream.booted {
+			t.survey.readFlows()
 		}
 	}
 	if gone {
-		m.keepPlaceholder(f)
+		t.keepPlaceholder(f)
 	}
 }
 
@@ -183,24 +186,22 @@ func (t *flowTable) count(c *flowChange, delta int) {
 	}
 }
 
-// forgetFlowChanges leaves the queue's work, and its tags, to the next survey.
-func (m *Machine) forgetFlowChanges() {
-	t := &m.flows
+// forgetChanges leaves the queue's work, and its tags, to the next survey.
+func (t *flowTable) forgetChanges() {
 	for _, c := range slices.Concat(t.express, t.queue) {
-		m.survey.tags = append(m.survey.tags, c.tags...)
+		t.survey.tags = append(t.survey.tags, c.tags...)
 	}
 	t.queue, t.express, t.queued, t.deletes, t.clear = nil, nil, map[string]*flowChange{}, 0, false
-	m.survey.inStep = false
+	t.survey.inStep = false
 }
 
-func (m *Machine) roomForFlows() bool {
-	return len(m.stream.window) < flowWindow && m.flows.depth.allows(m.flows.unconfirmed, m.stream.unsaved)
+func (t *flowTable) hasRoom() bool {
+	return len(t.stream.window) < flowWindow && t.depth.allows(t.unconfirmed, t.stream.unsaved)
 }
 
-func (m *Machine) draftFlows(d *draft) {
-	t := &m.flows
-	bulk := m.roomForFlows()
-	express := len(m.stream.window) < flowWindow+expressWindow && (len(d.observations) == 0 || len(t.express) <= maxRiders)
+func (t *flowTable) draft(d *draft) {
+	bulk := t.hasRoom()
+	express := len(t.stream.window) < flowWindow+expressWindow && (len(d.observations) == 0 || len(t.express) <= maxRiders)
 	if t.idle() || !express {
 		return
 	}
@@ -211,10 +212,10 @@ func (m *Machine) draftFlows(d *draft) {
 		t.clear = false
 	}
 	if t.gaveWay = t.givesWay(); t.gaveWay {
-		t.queue = m.draftChanges(d, t.queue)
+		t.queue = t.draftChanges(d, t.queue)
 	}
-	if t.express = m.draftChanges(d, t.express); bulk && len(t.express) == 0 {
-		t.queue = m.draftChanges(d, t.queue)
+	if t.express = t.draftChanges(d, t.express); bulk && len(t.express) == 0 {
+		t.queue = t.draftChanges(d, t.queue)
 	}
 	t.unconfirmed += d.flows
 	if t.idle() && d.flows > 1 {
@@ -231,8 +232,8 @@ func (t *flowTable) givesWay() bool {
 }
 
 // draftChanges returns those that did not fit.
-func (m *Machine) draftChanges(d *draft, queue []*flowChange) []*flowChange {
-	t, window := &m.flows, m.stream.window
+func (t *flowTable) draftChanges(d *draft, queue []*flowChange) []*flowChange {
+	window := t.stream.window
 	for ; len(queue) > 0; queue = queue[1:] {
 		c := queue[0]
 		if c.surveyed && !d.add(&pb.Observation{Kind: &pb.Observation_FlowsSurveyed{FlowsSurveyed: &pb.FlowsSurveyed{}}}) {
@@ -255,7 +256,7 @@ func (m *Machine) draftChanges(d *draft, queue []*flowChange) []*flowChange {
 			last := window[len(window)-1]
 			last.tags = append(last.tags, c.tags...)
 		default:
-			m.certifyFlows(c.tags)
+			t.survey.certifyFlows(c.tags)
 		}
 	}
 	return queue
@@ -271,4 +272,22 @@ func (c *flowChange) observation() *pb.Observation {
 		return &pb.Observation{Kind: &pb.Observation_FlowDelete{FlowDelete: f}}
 	}
 	return &pb.Observation{Kind: &pb.Observation_FlowSet{FlowSet: f}}
+}
+
+// draftLostTable replaces the view's flows with the few that a switch has after a loss of power, if they all fit.
+// That spares it a deletion for each of the old ones. The links wait for this report, so only a handful of flows may make it bulk.
+func (t *flowTable) draftLostTable(d *draft) {
+	n, table := t.entries.Len(), *d
+	table.bulk = n <= maxRiders || d.size > MaxSmall
+	if !t.listing.complete() || int64(2*n) >= t.stream.saved.Flows ||
+		!table.add(&pb.Observation{Kind: &pb.Observation_FlowsClear{FlowsClear: &pb.FlowsClear{}}}) {
+		return
+	}
+	for i := range n {
+		if !table.add((&flowChange{Flow: t.at(i).Flow}).observation()) {
+			return
+		}
+	}
+	*d = table
+	t.forgetChanges()
 }

@@ -53,79 +53,74 @@ func (g *gate) neighbour() string {
 	return string(binary.BigEndian.AppendUint32(g.key.Bytes(), uint32(g.far.sw))) + g.far.port
 }
 
-// restoreGate takes up the gate that an earlier run left at a port. Its neighbour has as long to answer as for a restart.
-func (m *Machine) restoreGate(p *port) {
-	i := slices.IndexFunc(m.config.Gates, func(g Gate) bool { return g.Port == p.name })
+// gates opens and shuts the ports' gates.
+type gates struct {
+	*shared
+	peers  *peerSet
+	wiring *wiringWatch
+}
+
+// restore takes up the gate that an earlier run left at a port. Its neighbour has as long to answer as for a restart.
+func (gs *gates) restore(p *port) {
+	i := slices.IndexFunc(gs.config.Gates, func(g Gate) bool { return g.Port == p.name })
 	const keyEnd, switchEnd = 32, 36
-	if i < 0 || len(m.config.Gates[i].Neighbour) < switchEnd {
+	if i < 0 || len(gs.config.Gates[i].Neighbour) < switchEnd {
 		return
 	}
-	left := m.config.Gates[i]
+	left := gs.config.Gates[i]
 	raw := []byte(left.Neighbour)
 	if key, err := keys.NewPublic[keys.Switch](raw[:keyEnd]); err == nil {
 		far := farEnd{ident.Switch(binary.BigEndian.Uint32(raw[keyEnd:])), string(raw[switchEnd:])}
 		if p.gate = (gate{far: far, key: key}); left.In != (Token{}) {
-			p.gate.in, p.gate.out, p.gate.until = left.In, left.Out, m.now.Add(restartGrace)
+			p.gate.in, p.gate.out, p.gate.until = left.In, left.Out, gs.now.Add(restartGrace)
 		}
 	}
 }
 
-// shutGate also gives up the tokens, since whoever is on the cable now may have seen one.
-func (m *Machine) shutGate(p *port) {
-	m.wiring.review = m.wiring.review || p.gate.open()
+// shut also gives up the tokens, since whoever is on the cable now may have seen one.
+func (gs *gates) shut(p *port) {
+	gs.wiring.review = gs.wiring.review || p.gate.open()
 	p.gate = gate{far: p.gate.far, key: p.gate.key}
-}
-
-func (m *Machine) fenceKind() pb.FenceKind {
-	switch {
-	case m.config.Numbers:
-		return pb.FenceKind_FENCE_KIND_SEGMENTS
-	case m.config.Tokens:
-		return pb.FenceKind_FENCE_KIND_TOKENS
-	case m.config.Fences:
-		return pb.FenceKind_FENCE_KIND_PORTS
-	}
-	return pb.FenceKind_FENCE_KIND_UNSPECIFIED
 }
 
 // vouch is the one rule for gates. It reports whether the port's greeter may bring services' frames, and if so sees that there is a token for it.
 // That is the plan's unrevoked neighbour, if it fences as this switch does. While the plan cannot be read, it is the last such one.
-func (m *Machine) vouch(p *port) bool {
-	if !m.replanGate(p) {
+func (gs *gates) vouch(p *port) bool {
+	if !gs.replan(p) {
 		return false
 	}
 	g := &p.gate
-	standing := m.wiring.neighbours[g.far.sw]
+	standing := gs.wiring.neighbours[g.far.sw]
 	greeter := p.pulse.greeter()
-	if !m.config.Fences || greeter == nil || greeter.port != g.far.port {
+	if !gs.config.Fences || greeter == nil || greeter.port != g.far.port {
 		return false
 	}
-	switch enrolled := m.peers.keys[g.far.sw].verifier; {
+	switch enrolled := gs.peers.keys[g.far.sw].verifier; {
 	case standing.proved && enrolled != nil && greeter.key == enrolled.Public():
 		g.key, g.confirmed = greeter.key, true
 	// A neighbour whose key has been replaced keeps its gate until it restarts with the new one.
 	case greeter.key != g.key, standing.proved && (!g.confirmed || !g.open()):
 		return false
 	}
-	if greeter.fence != m.fenceKind() {
-		m.shutGate(p)
+	if greeter.fence != gs.fenceKind() {
+		gs.shut(p)
 		return false
 	}
 	if g.in == (Token{}) {
-		g.in = NewToken(m.entropy)
+		g.in = NewToken(gs.entropy)
 	}
 	return true
 }
 
-// replanGate forgets a neighbour that the plan no longer has at a port, and reports whether the port may have any.
-func (m *Machine) replanGate(p *port) bool {
-	w := &m.wiring
+// replan forgets a neighbour that the plan no longer has at a port, and reports whether the port may have any.
+func (gs *gates) replan(p *port) bool {
+	w := gs.wiring
 	wire, planned := w.wires[p.name]
 	far, allowed := farEnd{wire.Peer, wire.PeerPort}, planned && !w.neighbours[wire.Peer].revoked
 	if w.wires == nil || allowed && p.gate.far == far {
 		return true
 	}
-	m.shutGate(p)
+	gs.shut(p)
 	if p.gate = (gate{}); allowed {
 		p.gate.far = far
 	}
@@ -133,17 +128,17 @@ func (m *Machine) replanGate(p *port) bool {
 }
 
 // remembers reports whether a gate that is shut may open for its last neighbour's key.
-func (m *Machine) remembers(p *port) bool {
-	if !m.replanGate(p) || p.gate.key == (keys.Public[keys.Switch]{}) {
+func (gs *gates) remembers(p *port) bool {
+	if !gs.replan(p) || p.gate.key == (keys.Public[keys.Switch]{}) {
 		return false
 	}
-	enrolled := m.peers.keys[p.gate.far.sw].verifier
-	return !m.wiring.neighbours[p.gate.far.sw].proved || enrolled != nil && enrolled.Public() == p.gate.key
+	enrolled := gs.peers.keys[p.gate.far.sw].verifier
+	return !gs.wiring.neighbours[p.gate.far.sw].proved || enrolled != nil && enrolled.Public() == p.gate.key
 }
 
 // tokenSeen opens the gate, or keeps it open, on a keep-alive that the neighbour has sealed. It reports whether the gate was shut.
-func (m *Machine) tokenSeen(p *port, alive *pb.LinkKeepAlive, until time.Time) (opened bool) {
-	if !m.vouch(p) {
+func (gs *gates) tokenSeen(p *port, alive *pb.LinkKeepAlive, until time.Time) (opened bool) {
+	if !gs.vouch(p) {
 		return false
 	}
 	out, ok := p.pulse.channel.open(alive)
@@ -152,31 +147,31 @@ func (m *Machine) tokenSeen(p *port, alive *pb.LinkKeepAlive, until time.Time) (
 	}
 	g := &p.gate
 	opened = !g.open()
-	m.wiring.review = m.wiring.review || opened || out != g.out
+	gs.wiring.review = gs.wiring.review || opened || out != g.out
 	g.out, g.until = out, until
 	return opened
 }
 
 // reviewGates acts on news of the plan, and tells the driver of the gates if they have changed.
-func (m *Machine) reviewGates() {
-	if !m.ports.listed {
+func (ls *links) reviewGates() {
+	if !ls.ports.listed {
 		return
 	}
-	w, gates, shut := &m.wiring, []Gate{}, []Gate(nil)
-	for _, p := range m.ports.all {
+	w, gates, shut := ls.wiring, []Gate{}, []Gate(nil)
+	for _, p := range ls.ports.all {
 		g := &p.gate
-		if untold := g.in == (Token{}); (g.open() || m.health(p) != broken) && m.vouch(p) && untold {
-			m.sendKeepAlive(p, m.holdTime())
+		if untold := g.in == (Token{}); (g.open() || ls.keepAlives.health(p) != broken) && ls.gates.vouch(p) && untold {
+			ls.keepAlives.send(p, ls.keepAlives.holdTime())
 		}
 		if g.open() {
 			gates = append(gates, Gate{p.name, g.in, g.out, g.neighbour()})
-		} else if m.config.Tokens && m.remembers(p) {
+		} else if ls.config.Tokens && ls.gates.remembers(p) {
 			shut = append(shut, Gate{Port: p.name, Neighbour: g.neighbour()})
 		}
 	}
 	slices.SortFunc(gates, func(a, b Gate) int { return cmp.Compare(a.Port, b.Port) })
 	all := append(slices.Clip(gates), shut...)
 	if w.review = false; w.gates == nil || !slices.Equal(all, w.gates) {
-		w.gates, m.out.Gates, m.out.ShutGates = all, gates, shut
+		w.gates, ls.out.Gates, ls.out.ShutGates = all, gates, shut
 	}
 }

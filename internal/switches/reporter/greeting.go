@@ -43,66 +43,66 @@ func (k *pulse) greeter() *greeting {
 }
 
 // wantsGreeting reports whether the port's bond or its gate waits for one.
-func (m *Machine) wantsGreeting(p *port) bool {
-	return p.bond.doubted() || m.config.Fences && (p.pulse.greeter() == nil || p.pulse.heard != p.pulse.partner)
+func (ka *keepAlives) wantsGreeting(p *port) bool {
+	return p.bond.doubted() || ka.config.Fences && (p.pulse.greeter() == nil || p.pulse.heard != p.pulse.partner)
 }
 
 // secret returns the X25519 key that goes with the port's nonce.
-func (m *Machine) secret(p *port) *ecdh.PrivateKey {
+func (ka *keepAlives) secret(p *port) *ecdh.PrivateKey {
 	if p.pulse.secret == nil {
 		var seed [32]byte
-		_, _ = m.entropy.Read(seed[:])                           // It never fails.
+		_, _ = ka.entropy.Read(seed[:])                          // It never fails.
 		p.pulse.secret, _ = ecdh.X25519().NewPrivateKey(seed[:]) // Only a wrong length is an error.
 	}
 	return p.pulse.secret
 }
 
 // greet returns the greeting for the next keep-alive, if one is wanted.
-func (m *Machine) greet(p *port) *pb.LinkGreeting {
+func (ka *keepAlives) greet(p *port) *pb.LinkGreeting {
 	k := &p.pulse
 	if !k.asked {
 		return nil
 	}
 	if k.said.from != k.nonce || k.said.to != k.heard {
-		k.said = greeting{from: k.nonce, to: k.heard, key: m.config.Key.Public(), port: p.name, fence: m.fenceKind()}
-		if m.config.Fences {
-			k.said.share = [32]byte(m.secret(p).PublicKey().Bytes())
+		k.said = greeting{from: k.nonce, to: k.heard, key: ka.config.Key.Public(), port: p.name, fence: ka.fenceKind()}
+		if ka.config.Fences {
+			k.said.share = [32]byte(ka.secret(p).PublicKey().Bytes())
 		}
-		k.said.signature = m.config.Key.Sign(keys.LinkFrame, m.lineage.Cluster(), k.said.digest())
+		k.said.signature = ka.config.Key.Sign(keys.LinkFrame, ka.lineage.Cluster(), k.said.digest())
 	}
 	return &pb.LinkGreeting{Key: k.said.key.Bytes(), Port: p.name, Fence: k.said.fence, Share: k.said.share[:], Signature: k.said.signature}
 }
 
 // greetingSeen checks the partner's first greeting. Each puts off a doubted bond's deadline, if it is the neighbour's.
-func (m *Machine) greetingSeen(p *port, wire *pb.LinkGreeting, until time.Time) error {
+func (ka *keepAlives) greetingSeen(p *port, wire *pb.LinkGreeting, until time.Time) error {
 	k, b := &p.pulse, &p.bond
-	if wire == nil || !m.wantsGreeting(p) {
+	if wire == nil || !ka.wantsGreeting(p) {
 		return nil
 	}
 	if k.greeter() == nil {
-		if err := m.checkGreeting(p, wire); err != nil {
+		if err := ka.checkGreeting(p, wire); err != nil {
 			return err
 		}
 	}
-	if b.doubted() && m.mayBeNeighbour(p, &k.checked) && until.After(b.until) {
+	if b.doubted() && ka.mayBeNeighbour(p, &k.checked) && until.After(b.until) {
 		b.until = until
 	}
 	return nil
 }
 
-func (m *Machine) checkGreeting(p *port, wire *pb.LinkGreeting) error {
+func (ka *keepAlives) checkGreeting(p *port, wire *pb.LinkGreeting) error {
 	k := &p.pulse
 	key, err := keys.NewPublic[keys.Switch](wire.Key)
 	if err != nil {
 		return err
 	}
 	g := greeting{from: k.partner, to: k.nonce, key: key, port: wire.Port, fence: wire.Fence}
-	if copy(g.share[:], wire.Share); !key.Verify(keys.LinkFrame, m.lineage.Cluster(), g.digest(), wire.Signature) {
+	if copy(g.share[:], wire.Share); !key.Verify(keys.LinkFrame, ka.lineage.Cluster(), g.digest(), wire.Signature) {
 		return errGreeting
 	}
 	var c channel
-	if m.config.Fences && g.fence == m.fenceKind() {
-		if c, err = newChannel(m.secret(p), &g); err != nil {
+	if ka.config.Fences && g.fence == ka.fenceKind() {
+		if c, err = newChannel(ka.secret(p), &g); err != nil {
 			return err
 		}
 	}
@@ -112,16 +112,16 @@ func (m *Machine) checkGreeting(p *port, wire *pb.LinkGreeting) error {
 
 // mayBeNeighbour reports whether a greeting agrees with all that is known of the bond's far end. A run
 // that no home has told of its links yet knows nothing, and could report nothing either.
-func (m *Machine) mayBeNeighbour(p *port, g *greeting) bool {
+func (ka *keepAlives) mayBeNeighbour(p *port, g *greeting) bool {
 	b := &p.bond
 	if b.far == (farEnd{}) {
-		return !m.stream.booted || !m.survey.portsRead
+		return !ka.stream.booted || !ka.survey.portsRead
 	}
 	if b.key.IsZero() {
-		if known := m.peers.keys[b.far.sw].verifier; known != nil {
+		if known := ka.peers.keys[b.far.sw].verifier; known != nil {
 			b.key = known.Public()
-		} else if m.atMostEvery(wiringAgain, &p.askedAt) {
-			m.peers.wanted = append(m.peers.wanted, uint32(b.far.sw))
+		} else if ka.atMostEvery(wiringAgain, &p.askedAt) {
+			ka.peers.wanted = append(ka.peers.wanted, uint32(b.far.sw))
 		}
 	}
 	return g.port == b.far.port && (b.key.IsZero() || g.key == b.key)

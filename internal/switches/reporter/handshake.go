@@ -26,72 +26,72 @@ func (m *Machine) Deliver(now time.Time, name string, frame []byte) {
 	m.now = now
 	// A frame that comes before the light is no loss: this end offers when the light comes.
 	if p := m.ports.named[name]; p != nil && p.light {
-		m.handleFrame(p, frame)
+		m.links.handleFrame(p, frame)
 	}
 }
 
-func (m *Machine) handleFrame(p *port, data []byte) {
+func (ls *links) handleFrame(p *port, data []byte) {
 	var frame pb.LinkFrame
 	err := frame.UnmarshalVTUnsafe(data)
 	switch {
 	case err != nil:
 	case frame.GetKeepAlive() != nil:
-		err = m.keepAliveSeen(p, frame.GetKeepAlive())
+		err = ls.keepAliveSeen(p, frame.GetKeepAlive())
 	case frame.GetRelay() != nil:
-		m.relaying.node.Deliver(m.now, p.name, frame.GetRelay())
-	case !m.stream.shakesHands() || m.health(p) != working:
+		ls.relaying.node.Deliver(ls.now, p.name, frame.GetRelay())
+	case !ls.stream.shakesHands() || ls.keepAlives.health(p) != working:
 	case frame.GetOffer() != nil:
-		err = m.offerSeen(p, frame.GetOffer(), data)
+		err = ls.offerSeen(p, frame.GetOffer(), data)
 	case frame.GetAccept() != nil:
-		err = m.acceptSeen(p, frame.GetAccept(), data)
+		err = ls.acceptSeen(p, frame.GetAccept(), data)
 	case frame.GetSaved() != nil:
-		m.savedSeen(p, frame.GetSaved())
+		ls.ports.savedSeen(p, frame.GetSaved())
 	}
-	if err != nil && m.atMostEvery(time.Minute, &p.blamedAt) {
-		m.observer.Problem(0, fmt.Errorf("a frame on port %q: %w", p.name, err))
+	if err != nil && ls.atMostEvery(time.Minute, &p.blamedAt) {
+		ls.observer.Problem(0, fmt.Errorf("a frame on port %q: %w", p.name, err))
 	}
 }
 
 // offer starts a handshake, or leaves that to the boot if the claim has no counter left.
-func (m *Machine) offer(p *port) {
-	if !m.stream.booted && p.n >= claimCounters {
-		m.enter(p, undecided)
+func (ls *links) offer(p *port) {
+	if !ls.stream.booted && p.n >= claimCounters {
+		ls.ports.enter(p, undecided)
 		p.n, p.up, p.frame = p.n+1, false, nil
 		return
 	}
-	m.prepareOffer(p)
-	m.repeatFrame(p)
-	m.retryPort(p, offerAgain)
+	ls.prepareOffer(p)
+	ls.repeatFrame(p)
+	ls.ports.retry(p, offerAgain)
 }
 
 // offerOnRequest starts a handshake that the other end's frame calls for. It is paced, or a bad
 // neighbour could fill this switch's window with link-ups. A good one sends its frame again.
-func (m *Machine) offerOnRequest(p *port) {
-	if m.atMostEvery(offerAgain/2, &p.provokedAt) {
-		m.offer(p)
+func (ls *links) offerOnRequest(p *port) {
+	if ls.atMostEvery(offerAgain/2, &p.provokedAt) {
+		ls.offer(p)
 	}
 }
 
-func (m *Machine) prepareOffer(p *port) {
-	m.enter(p, offering)
-	m.raise(p)
+func (ls *links) prepareOffer(p *port) {
+	ls.ports.enter(p, offering)
+	ls.ports.raise(p)
 	p.up = false
 	p.takePrice(p.n)
 	offer, _ := (&pb.LinkOffer{
-		From: wireEnd(m.end(p)), Cost: p.price.cost, CostSet: p.price.set, Booting: !m.stream.booted,
+		From: wireEnd(ls.stream.end(p)), Cost: p.price.cost, CostSet: p.price.set, Booting: !ls.stream.booted,
 		Nonce: p.pulse.nonce, Heard: p.pulse.partner,
 	}).MarshalVT() // It never fails.
-	signed := &pb.SignedLinkOffer{Offer: offer, Signature: m.config.Key.Sign(keys.LinkFrame, m.lineage.Cluster(), ident.Sum(offer))}
+	signed := &pb.SignedLinkOffer{Offer: offer, Signature: ls.config.Key.Sign(keys.LinkFrame, ls.lineage.Cluster(), ident.Sum(offer))}
 	p.frame = encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_Offer{Offer: signed}})
 }
 
-func (m *Machine) repeatFrame(p *port) {
+func (ls *links) repeatFrame(p *port) {
 	if p.frame != nil {
-		m.out.Frames = append(m.out.Frames, Frame{p.name, p.frame})
+		ls.out.Frames = append(ls.out.Frames, Frame{p.name, p.frame})
 	}
 }
 
-func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) error {
+func (ls *links) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) error {
 	var offer pb.LinkOffer
 	if err := offer.UnmarshalVT(signed.Offer); err != nil {
 		return err
@@ -105,28 +105,28 @@ func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) er
 	from, theirs := fact.EndOf(offer.From), price{offer.Cost, offer.CostSet}
 	order, withdrawn := theirs.compare(p.price), p.pricedByAnother(from)
 	switch {
-	case from.Switch == m.stream.id, p.outdates(from), offer.Nonce != 0 && (offer.Nonce != p.pulse.partner || offer.Heard != p.pulse.nonce):
+	case from.Switch == ls.stream.id, p.outdates(from), offer.Nonce != 0 && (offer.Nonce != p.pulse.partner || offer.Heard != p.pulse.nonce):
 		return nil
 	case withdrawn:
-	case !m.stream.booted && order <= 0:
+	case !ls.stream.booted && order <= 0:
 		// This end's offer stands. The repeat is paced, since a neighbour may answer it with a repeat of its own.
-		if m.atMostEvery(offerAgain/2, &p.provokedAt) {
-			m.repeatFrame(p)
+		if ls.atMostEvery(offerAgain/2, &p.provokedAt) {
+			ls.repeatFrame(p)
 		}
 		return nil
-	case p.up && from == p.peer, p.phase == offering && (order < 0 || order == 0 && m.stream.id < from.Switch && !offer.Booting):
+	case p.up && from == p.peer, p.phase == offering && (order < 0 || order == 0 && ls.stream.id < from.Switch && !offer.Booting):
 		// The other end has missed this end's acceptance, or its offer, which is the one that stands.
-		m.repeatFrame(p)
+		ls.repeatFrame(p)
 		return nil
 	}
-	key, ok := m.keyOf(p, from, data)
+	key, ok := ls.peers.keyOf(p, from, data)
 	if !ok {
 		return nil
 	}
-	if !key.Verify(keys.LinkFrame, m.lineage.Cluster(), ident.Sum(signed.Offer), signed.Signature) {
+	if !key.Verify(keys.LinkFrame, ls.lineage.Cluster(), ident.Sum(signed.Offer), signed.Signature) {
 		return errFrameSignature
 	}
-	if m.shuns(p, from) {
+	if ls.shuns(p, from) {
 		return nil
 	}
 	if withdrawn {
@@ -135,30 +135,30 @@ func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) er
 	}
 	switch {
 	case withdrawn && p.phase == offering: // Its own offer has the old cost.
-		m.offer(p)
+		ls.offer(p)
 		return nil
 	case order < 0:
-		m.offerOnRequest(p)
+		ls.offerOnRequest(p)
 		return nil
 	}
-	if p.adoptPrice(theirs, from); !m.stream.booted {
-		m.offer(p) // It may not countersign yet, so it offers the other end's cost.
+	if p.adoptPrice(theirs, from); !ls.stream.booted {
+		ls.offer(p) // It may not countersign yet, so it offers the other end's cost.
 		return nil
 	}
-	if m.bind(p, from, key.Public()) && p.mayBeUp {
-		m.sayDown(p)
+	if ls.bind(p, from, key.Public()) && p.mayBeUp {
+		ls.ports.sayDown(p)
 	}
-	m.accept(p, from, p.price.cost)
-	m.awaitSaved(p)
-	m.offerNewPrice(p)
+	ls.accept(p, from, p.price.cost)
+	ls.ports.awaitSaved(p)
+	ls.offerNewPrice(p)
 	return nil
 }
 
 // shuns reports whether an end that has signed a frame is revoked, and if so gives the link up. The view would take no "up" of it.
-func (m *Machine) shuns(p *port, e fact.End) bool {
-	revoked := m.peers.keys[e.Switch].revoked
-	if revoked && m.stream.booted && p.phase == offering {
-		m.sayDown(p)
+func (ls *links) shuns(p *port, e fact.End) bool {
+	revoked := ls.peers.keys[e.Switch].revoked
+	if revoked && ls.stream.booted && p.phase == offering {
+		ls.ports.sayDown(p)
 	}
 	return revoked
 }
@@ -171,64 +171,64 @@ func (p *port) outdates(e fact.End) bool {
 	return older && e == p.peer
 }
 
-func (m *Machine) accept(p *port, from fact.End, cost uint32) {
-	m.enter(p, checking)
-	m.raise(p)
+func (ls *links) accept(p *port, from fact.End, cost uint32) {
+	ls.ports.enter(p, checking)
+	ls.ports.raise(p)
 	p.sayUp(from)
 	p.seq = 0
-	s := &pb.LinkStatement{Low: wireEnd(m.end(p)), High: wireEnd(from), Cost: cost}
+	s := &pb.LinkStatement{Low: wireEnd(ls.stream.end(p)), High: wireEnd(from), Cost: cost}
 	if s.Low.Switch > s.High.Switch {
 		s.Low, s.High = s.High, s.Low
 	}
 	raw, _ := s.MarshalVT() // It never fails.
-	up := &pb.LinkUp{Statement: raw, Countersignature: evidence.Countersign(m.lineage.Cluster(), m.config.Key, raw)}
+	up := &pb.LinkUp{Statement: raw, Countersignature: evidence.Countersign(ls.lineage.Cluster(), ls.config.Key, raw)}
 	p.frame = encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_Accept{Accept: up}})
-	m.repeatFrame(p)
+	ls.repeatFrame(p)
 }
 
-func (m *Machine) acceptSeen(p *port, up *pb.LinkUp, data []byte) error {
+func (ls *links) acceptSeen(p *port, up *pb.LinkUp, data []byte) error {
 	s, err := evidence.ParseStatement(up.Statement)
 	if err != nil {
 		return err
 	}
 	own, peer := fact.EndOf(s.Low), fact.EndOf(s.High)
-	if own.Switch != m.stream.id {
+	if own.Switch != ls.stream.id {
 		own, peer = peer, own
 	}
-	answers := p.phase == offering && own == m.end(p)
+	answers := p.phase == offering && own == ls.stream.end(p)
 	// The other end has answered a late copy of an offer, and left a statement that nobody will report.
-	stray := p.up && own.Switch == m.stream.id && own.Name == p.name && peer != p.peer && !p.outdates(peer)
+	stray := p.up && own.Switch == ls.stream.id && own.Name == p.name && peer != p.peer && !p.outdates(peer)
 	if !answers && !stray {
 		return nil
 	}
-	key, ok := m.keyOf(p, peer, data)
+	key, ok := ls.peers.keyOf(p, peer, data)
 	switch {
 	case !ok:
-	case !key.Verify(keys.LinkStatement, m.lineage.Cluster(), ident.Sum(up.Statement), up.Countersignature):
+	case !key.Verify(keys.LinkStatement, ls.lineage.Cluster(), ident.Sum(up.Statement), up.Countersignature):
 		return errFrameSignature
-	case m.shuns(p, peer):
+	case ls.shuns(p, peer):
 	case stray:
-		m.offerOnRequest(p)
+		ls.offerOnRequest(p)
 	case p.price.cost != 0 && s.Cost != p.price.cost:
 		return fmt.Errorf("the statement has cost %d, not the %d that was offered", s.Cost, p.price.cost)
-	case m.bind(p, peer, key.Public()) && p.mayBeUp:
-		m.retract(p)
+	case ls.bind(p, peer, key.Public()) && p.mayBeUp:
+		ls.retract(p)
 	default:
 		p.sayUp(peer)
-		m.sayStumble(p)
+		ls.sayStumble(p)
 		p.frame = nil
 		// A new message leaves out whatever else the neighbour put in the frame.
 		signed := &pb.LinkUp{Statement: up.Statement, Countersignature: up.Countersignature}
-		m.enqueue(p, farEndOf(peer), &pb.Observation{Kind: &pb.Observation_LinkUp{LinkUp: signed}})
-		m.offerNewPrice(p)
+		ls.ports.enqueue(p, farEndOf(peer), &pb.Observation{Kind: &pb.Observation_LinkUp{LinkUp: signed}})
+		ls.offerNewPrice(p)
 	}
 	return nil
 }
 
 // offerNewPrice follows a handshake with another, if the driver has given a later cost meanwhile.
-func (m *Machine) offerNewPrice(p *port) {
+func (ls *links) offerNewPrice(p *port) {
 	if p.repriced() {
-		m.offer(p)
+		ls.offer(p)
 	} else {
 		p.takePrice(p.n)
 	}

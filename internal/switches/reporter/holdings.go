@@ -29,7 +29,7 @@ type holdings struct {
 func (m *Machine) holds() *pb.Holdings {
 	was := m.holdings.now
 	wiring, boot := was.GetWiring(), uint64(0)
-	if w := &m.wiring; m.watchesWiring() && (w.wires != nil || m.stream.booted) && (w.review || wiring == nil) {
+	if w := &m.wiring; m.wiring.watched() && (w.wires != nil || m.stream.booted) && (w.review || wiring == nil) {
 		var digest receipt.WiringDigest
 		for _, wire := range w.wires {
 			digest.Add(wire, m.peers.keys[wire.Peer].generation, w.neighbours[wire.Peer].revoked)

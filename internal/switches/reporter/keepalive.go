@@ -58,121 +58,136 @@ type pulse struct {
 	loss             loss
 }
 
-func (m *Machine) health(p *port) health {
+// keepAlives sends the ports' keep-alives, and makes and checks the greetings in them.
+type keepAlives struct {
+	*shared
+	gates  *gates
+	peers  *peerSet
+	stream *stream
+	survey *survey
+	wiring *wiringWatch
+
+	// wake is the portSet's.
+	wake *time.Time
+	// stall is how long the switch may pass no frame, by its driver.
+	stall time.Duration
+}
+
+func (ka *keepAlives) health(p *port) health {
 	switch {
 	case !p.light:
 		return broken
-	case m.config.KeepAlive == 0:
+	case ka.config.KeepAlive == 0:
 		return working
 	}
 	return p.pulse.health
 }
 
-// startPulse begins a port's keep-alives anew, or ends them if it has no light.
-func (m *Machine) startPulse(p *port, h health) {
+// start begins a port's keep-alives anew, or ends them if it has no light.
+func (ka *keepAlives) start(p *port, h health) {
 	p.pulse = pulse{}
-	if !p.light || m.config.KeepAlive == 0 {
+	if !p.light || ka.config.KeepAlive == 0 {
 		return
 	}
 	if p.pulse.health = h; h == unknown {
-		p.pulse.goodUntil = m.now.Add(restartGrace)
+		p.pulse.goodUntil = ka.now.Add(restartGrace)
 	}
-	m.renewNonce(p)
+	ka.renewNonce(p)
 }
 
 // renewNonce has the other end take this one for a newcomer.
-func (m *Machine) renewNonce(p *port) {
-	if m.config.KeepAlive != 0 {
-		p.pulse.nonce, p.pulse.secret = m.random.Uint64()|1, nil
-		m.sendKeepAlive(p, m.holdTime())
+func (ka *keepAlives) renewNonce(p *port) {
+	if ka.config.KeepAlive != 0 {
+		p.pulse.nonce, p.pulse.secret = ka.random.Uint64()|1, nil
+		ka.send(p, ka.holdTime())
 	}
 }
 
-func (m *Machine) holdTime() time.Duration {
-	return max(missedKeepAlives*m.config.KeepAlive, m.ports.stall)
+func (ka *keepAlives) holdTime() time.Duration {
+	return max(missedKeepAlives*ka.config.KeepAlive, ka.stall)
 }
 
-func (m *Machine) sendKeepAlive(p *port, hold time.Duration) {
+func (ka *keepAlives) send(p *port, hold time.Duration) {
 	k := &p.pulse
-	if m.due(k.heardUntil) {
+	if ka.due(k.heardUntil) {
 		k.heard, k.asked = 0, false
 	}
 	k.sent++
-	alive := &pb.LinkKeepAlive{Nonce: k.nonce, Heard: k.heard, Seq: k.sent, HoldMs: uint32(hold.Milliseconds()), Doubts: m.wantsGreeting(p), Greeting: m.greet(p)}
-	if alive.Wire = uint64(m.wireTag(p)); m.vouch(p) {
+	alive := &pb.LinkKeepAlive{Nonce: k.nonce, Heard: k.heard, Seq: k.sent, HoldMs: uint32(hold.Milliseconds()), Doubts: ka.wantsGreeting(p), Greeting: ka.greet(p)}
+	if alive.Wire = uint64(ka.wiring.wireTag(p)); ka.gates.vouch(p) {
 		k.channel.seal(alive, p.gate.in)
 	}
-	m.out.Frames = append(m.out.Frames, Frame{p.name, encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_KeepAlive{KeepAlive: alive}})})
+	ka.out.Frames = append(ka.out.Frames, Frame{p.name, encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_KeepAlive{KeepAlive: alive}})})
 	// All ports keep one beat, so that the agent wakes once for them.
-	k.sendAt = m.now.Add(m.config.KeepAlive - m.now.Sub(m.started)%m.config.KeepAlive)
-	m.ports.wake = earliest(m.ports.wake, k.sendAt)
+	k.sendAt = ka.now.Add(ka.config.KeepAlive - ka.now.Sub(ka.started)%ka.config.KeepAlive)
+	*ka.wake = earliest(*ka.wake, k.sendAt)
 }
 
-func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) (err error) {
+func (ls *links) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) (err error) {
 	k := &p.pulse
 	// One that comes late would take back the hold of a later one, such as the last before a restart.
-	late := alive.Nonce == k.heard && alive.Seq <= k.newest && m.now.Before(k.heardUntil)
-	if m.config.KeepAlive == 0 || alive.Nonce == k.nonce || late {
+	late := alive.Nonce == k.heard && alive.Seq <= k.newest && ls.now.Before(k.heardUntil)
+	if ls.config.KeepAlive == 0 || alive.Nonce == k.nonce || late {
 		return nil
 	}
-	third := m.interrupts(p, alive)
-	if m.wiring.crowded = m.wiring.crowded || third || k.overhears(alive); third {
+	third := ls.keepAlives.interrupts(p, alive)
+	if ls.wiring.crowded = ls.wiring.crowded || third || k.overhears(alive); third {
 		return nil
 	}
-	m.excuse(p)
-	until := m.now.Add(max(m.holdTime(), min(time.Duration(alive.HoldMs)*time.Millisecond, restartGrace)))
+	ls.keepAlives.excuse(p)
+	until := ls.now.Add(max(ls.keepAlives.holdTime(), min(time.Duration(alive.HoldMs)*time.Millisecond, restartGrace)))
 	echo := alive.Heard == k.nonce
 	// A new partner is the same agent after a restart, or another switch after a change of cables.
 	newPartner := echo && alive.Nonce != k.partner
 	if newPartner {
 		k.partner = alive.Nonce
 		p.forgetPrice()
-		m.doubt(p, k.goodUntil)
+		ls.doubt(p, k.goodUntil)
 	}
 	if k.health == working && alive.Nonce == k.heard && alive.Seq > k.newest+1 && echo && !newPartner {
-		k.loss.noteGap(m.now)
+		k.loss.noteGap(ls.now)
 	}
 	if echo || alive.Nonce != k.heard {
 		k.echoBy = until
-	} else if m.due(k.echoBy) && k.health != broken {
-		m.breakPulse(p)
+	} else if ls.due(k.echoBy) && k.health != broken {
+		ls.breakPulse(p)
 	}
 	answer := newPartner && p.bond.formed || alive.Nonce != k.heard || alive.Doubts && !k.asked
 	k.heard, k.newest, k.heardUntil, k.asked = alive.Nonce, alive.Seq, until, alive.Doubts
 	if echo {
 		untold := k.greeter() == nil || p.gate.in == Token{}
-		err = m.greetingSeen(p, alive.Greeting, until)
-		answer = m.tokenSeen(p, alive, until) || untold && m.vouch(p) || answer
+		err = ls.keepAlives.greetingSeen(p, alive.Greeting, until)
+		answer = ls.gates.tokenSeen(p, alive, until) || untold && ls.gates.vouch(p) || answer
 	}
 	if answer && k.answers < maxAnswers {
 		k.answers++
-		m.sendKeepAlive(p, m.holdTime())
+		ls.keepAlives.send(p, ls.keepAlives.holdTime())
 	}
 	if !echo {
 		return nil
 	}
 	k.resting = false
-	k.partnersTag, k.goodUntil, m.ports.wake = wireTag(alive.Wire), until, earliest(m.ports.wake, until)
-	if k.engagedUntil = m.now.Add(m.config.KeepAlive * 3 / 2); until.Sub(m.now) >= restartGrace {
-		k.engagedUntil = m.now // It has said farewell.
+	k.partnersTag, k.goodUntil, ls.ports.wake = wireTag(alive.Wire), until, earliest(ls.ports.wake, until)
+	if k.engagedUntil = ls.now.Add(ls.config.KeepAlive * 3 / 2); until.Sub(ls.now) >= restartGrace {
+		k.engagedUntil = ls.now // It has said farewell.
 	}
 	switch {
 	case k.health != working:
 		k.health = working
-		m.restate(p)
+		ls.restate(p)
 	case !newPartner:
-	case m.stream.booted && !m.atMostEvery(offerAgain/2, &p.provokedAt):
-		m.supersede(p)
+	case ls.stream.booted && !ls.atMostEvery(offerAgain/2, &p.provokedAt):
+		ls.supersede(p)
 	default:
-		m.restate(p)
+		ls.restate(p)
 	}
 	return err
 }
 
 // excuse takes the time for which this agent was paused off a port's deadlines. It sent nothing then, so no answer was due.
-func (m *Machine) excuse(p *port) {
-	paused := m.now.Sub(p.pulse.sendAt)
-	if p.pulse.sendAt.IsZero() || paused < m.config.KeepAlive {
+func (ka *keepAlives) excuse(p *port) {
+	paused := ka.now.Sub(p.pulse.sendAt)
+	if p.pulse.sendAt.IsZero() || paused < ka.config.KeepAlive {
 		return
 	}
 	for _, deadline := range []*time.Time{&p.gate.until, &p.gate.echoedUntil, &p.pulse.goodUntil, &p.pulse.echoBy} {
@@ -180,27 +195,27 @@ func (m *Machine) excuse(p *port) {
 			*deadline = deadline.Add(paused)
 		}
 	}
-	p.pulse.sendAt = m.now
+	p.pulse.sendAt = ka.now
 }
 
-func (m *Machine) tickPulse(p *port) {
-	m.excuse(p)
-	if m.due(p.gate.until) {
-		m.shutGate(p)
+func (ls *links) tickPulse(p *port) {
+	ls.keepAlives.excuse(p)
+	if ls.due(p.gate.until) {
+		ls.gates.shut(p)
 	}
-	if m.due(p.pulse.sendAt) {
+	if ls.due(p.pulse.sendAt) {
 		p.pulse.answers = 0
-		m.sendKeepAlive(p, m.holdTime())
-		m.tickLoss(p)
+		ls.keepAlives.send(p, ls.keepAlives.holdTime())
+		ls.tickLoss(p)
 	}
-	if m.due(p.pulse.goodUntil) {
-		m.breakPulse(p)
+	if ls.due(p.pulse.goodUntil) {
+		ls.breakPulse(p)
 	}
 }
 
-func (m *Machine) breakPulse(p *port) {
+func (ls *links) breakPulse(p *port) {
 	p.pulse.goodUntil, p.pulse.health = time.Time{}, broken
-	m.restate(p)
+	ls.restate(p)
 }
 
 // Leave returns the frames that ask the neighbours to keep their links up while the agent restarts.
@@ -209,7 +224,7 @@ func (m *Machine) Leave(now time.Time) []Frame {
 	m.now, m.out.Frames = now, nil
 	for _, p := range m.ports.all {
 		if p.pulse.health == working {
-			m.sendKeepAlive(p, restartGrace)
+			m.keepAlives.send(p, restartGrace)
 		}
 	}
 	return m.out.Frames

@@ -23,36 +23,33 @@ func (f Flow) room() int64 { return int64(len(f.key) + len(f.value) + flowFramin
 
 // doubtFlows takes the stream from before some reports that have just been saved. If those may have
 // met the limit, the flows are in doubt until the next survey.
-func (m *Machine) doubtFlows(before fact.Stream, saved []*report) {
+func (s *survey) doubtFlows(before fact.Stream, saved []*report) {
 	var added int64
 	for _, r := range saved {
 		added += r.flowBytes
 	}
 	if added > 0 && before.FlowBytes+added > fact.MaxFlowBytes {
-		m.survey.doubtful = true
+		s.doubtful = true
 	}
-	m.planRecheck()
+	s.planRecheck()
 }
 
 // planRecheck brings the next survey forward if it may end the doubt: the view has room, or seems to hold every flow.
-func (m *Machine) planRecheck() {
-	switch s, now := &m.survey, &m.stream.saved; {
+func (s *survey) planRecheck() {
+	switch now := &s.stream.saved; {
 	case !s.doubtful:
-	case !now.FlowsFull() || now.Flows == int64(m.flows.entries.Len()) && !s.foundMissing:
-		s.nextAt = earliest(s.nextAt, m.now.Add(recheckFlowsAfter))
-	case m.atMostEvery(surveyEvery, &s.warnedAt):
-		m.observer.Problem(0, errFlowLimit)
+	case !now.FlowsFull() || now.Flows == int64(s.flows.entries.Len()) && !s.foundMissing:
+		s.nextAt = earliest(s.nextAt, s.now.Add(recheckFlowsAfter))
+	case s.atMostEvery(surveyEvery, &s.warnedAt):
+		s.observer.Problem(0, errFlowLimit)
 	}
 }
 
 // certifyFlows takes the tags of flow changes whose reports are saved.
-func (m *Machine) certifyFlows(tags []Tag) {
-	if s := &m.survey; s.doubtful {
+func (s *survey) certifyFlows(tags []Tag) {
+	if s.doubtful {
 		s.tags = append(s.tags, tags...)
 	} else {
-		m.certify(tags...)
+		s.stream.certify(tags...)
 	}
 }
-
-// nearPortLimit reports whether the view may have no room for a port. It keeps those that the switch no longer has.
-func (m *Machine) nearPortLimit() bool { return m.survey.mostPorts+len(m.ports.all) > fact.MaxPorts }

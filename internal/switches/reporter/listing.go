@@ -64,35 +64,35 @@ func (m *Machine) ListFlows(flows Listing) {
 }
 
 // tickListing does a bounded part of the work, and returns when to call it again.
-func (m *Machine) tickListing() time.Time {
-	t, l := &m.flows, &m.flows.listing
+func (t *flowTable) tickListing() time.Time {
+	l := &t.listing
 	if l.stage == takingListing {
 		n := min(len(l.rest), flowsPerFlush)
 		for _, f := range l.rest[:n] {
 			// The view may have all of the first listing already, and the survey will tell.
-			if !l.overtaken[f.key] && m.keepFlow(f) && l.complete() {
-				m.queueFlow(f, false, 0)
+			if !l.overtaken[f.key] && t.keep(f) && l.complete() {
+				t.enqueue(f, false, 0)
 			}
 		}
 		if l.rest = l.rest[n:]; len(l.rest) == 0 {
 			l.stage, l.rest, l.overtaken, l.unswept = sweeping, nil, nil, t.entries.Len()
 		}
 	}
-	if l.stage == sweeping && t.walk(&l.unswept, m.sweep) {
+	if l.stage == sweeping && t.walk(&l.unswept, t.sweep) {
 		l.stage, l.taken = notListing, l.number
 	}
 	if l.stage == notListing && l.wanted {
 		l.number++
-		l.stage, l.wanted, l.overtaken, m.out.ListFlows = awaitingListing, false, map[string]bool{}, true
+		l.stage, l.wanted, l.overtaken, t.out.ListFlows = awaitingListing, false, map[string]bool{}, true
 	}
 	if l.stage == takingListing || l.stage == sweeping {
-		return m.now
+		return t.now
 	}
 	return time.Time{}
 }
 
-func (m *Machine) sweep(e flowEntry) {
-	if e.listed != m.flows.listing.number {
-		m.deleteFlow(e.Flow, 0)
+func (t *flowTable) sweep(e flowEntry) {
+	if e.listed != t.listing.number {
+		t.remove(e.Flow, 0)
 	}
 }

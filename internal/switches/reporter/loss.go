@@ -32,25 +32,25 @@ func (l *loss) noteGap(now time.Time) {
 	l.gaps[lossyGaps-1] = now
 }
 
-func (m *Machine) tickLoss(p *port) {
+func (ls *links) tickLoss(p *port) {
 	l := &p.pulse.loss
 	switch {
-	case m.now.Sub(l.gaps[0]) > lossyBeats*m.config.KeepAlive:
+	case ls.now.Sub(l.gaps[0]) > lossyBeats*ls.config.KeepAlive:
 		l.stumbles = 0
-	case p.phase != settled || !p.up || m.late() || m.strained():
-	case l.stumbles < fact.UnsteadyFalls || m.now.Sub(l.stumbledAt) >= stumbleEvery:
+	case p.phase != settled || !p.up || ls.stream.late() || ls.uplink.strained():
+	case l.stumbles < fact.UnsteadyFalls || ls.now.Sub(l.stumbledAt) >= stumbleEvery:
 		if l.stumbles++; l.stumbles == 1 {
-			m.observer.Problem(0, fmt.Errorf("the link at port %q loses frames, so services keep off it where they can", p.name))
+			ls.observer.Problem(0, fmt.Errorf("the link at port %q loses frames, so services keep off it where they can", p.name))
 		}
-		m.raise(p) // This counter is kept for the "down".
-		m.offer(p)
-		l.stumbledAt, l.offer = m.now, m.end(p).Counter
+		ls.ports.raise(p) // This counter is kept for the "down".
+		ls.offer(p)
+		l.stumbledAt, l.offer = ls.now, ls.stream.end(p).Counter
 	}
 }
 
 // sayStumble puts the "down" before the "up" of an offer that has been accepted, if that was a stumble's.
-func (m *Machine) sayStumble(p *port) {
-	if p.pulse.loss.offer == m.end(p).Counter {
+func (ls *links) sayStumble(p *port) {
+	if p.pulse.loss.offer == ls.stream.end(p).Counter {
 		p.unsigned = append(p.unsigned, waitingStatement{statement{p, p.n - 1, false}, p.down(p.n - 1), farEndOf(p.peer)})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/backoff"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -74,46 +75,66 @@ type Frame struct {
 }
 
 // Machine is one switch's agent without its clock and sockets. One goroutine drives it.
+//
+// Its own methods take the driver's calls and the controllers' proofs, and decide when to boot and to sign. The rest is done by its parts,
+// each of which has pointers to those that it uses.
 type Machine struct {
-	config       Config
-	observer     Observer
-	lineage      *cert.Lineage
-	entropy      *rand.ChaCha8
-	random       *rand.Rand
-	started, now time.Time
-	out          Effects
+	shared
 
-	stream stream
-	ports  portSet
-	peers  peerSet
+	stream   stream
+	courier  courier
+	outbox   outbox
+	uplink   uplink
+	relaying relaying
+
 	flows  flowTable
 	survey survey
 	rules  rulesWatch
-	wiring wiringWatch
 
-	courier  courier
-	outbox   outbox
+	peers      peerSet
+	wiring     wiringWatch
+	gates      gates
+	keepAlives keepAlives
+	ports      portSet
+	links      links
+
 	holdings holdings
 	contest  contest
-	relaying relaying
 	// decided is the newest decision that the driver has taken, and decidedAt when.
 	decided   stamp
 	decidedAt time.Time
 }
 
+// assemble joins the parts.
+func (m *Machine) assemble() {
+	s := &m.shared
+	m.stream = stream{shared: s}
+	m.uplink = uplink{shared: s, courier: &m.courier, outbox: &m.outbox, relaying: &m.relaying, stream: &m.stream}
+	m.flows = flowTable{shared: s, rules: &m.rules, stream: &m.stream, survey: &m.survey, queued: map[string]*flowChange{}}
+	m.survey = survey{shared: s, flows: &m.flows, stream: &m.stream}
+	m.peers = peerSet{shared: s, uplink: &m.uplink, keys: map[ident.Switch]peerKey{}}
+	m.wiring = wiringWatch{shared: s, stream: &m.stream}
+	m.gates = gates{shared: s, peers: &m.peers, wiring: &m.wiring}
+	m.keepAlives = keepAlives{shared: s, gates: &m.gates, peers: &m.peers, stream: &m.stream, survey: &m.survey, wiring: &m.wiring, wake: &m.ports.wake}
+	m.ports = portSet{shared: s, stream: &m.stream, survey: &m.survey, uplink: &m.uplink, named: map[string]*port{}}
+	m.links = links{
+		shared: s, gates: &m.gates, keepAlives: &m.keepAlives, peers: &m.peers, ports: &m.ports,
+		relaying: &m.relaying, stream: &m.stream, uplink: &m.uplink, wiring: &m.wiring,
+	}
+}
+
 // New returns a machine that knows nothing of its switch yet.
 func New(now time.Time, config Config) *Machine {
-	m := &Machine{config: config, observer: config.Observer, lineage: config.Lineage, started: now, now: now}
+	m := &Machine{shared: shared{config: config, observer: config.Observer, lineage: config.Lineage, started: now, now: now}}
 	if m.observer == nil {
 		m.observer = NopObserver{}
 	}
 	m.entropy = rand.NewChaCha8(config.Seed)
 	m.random = rand.New(m.entropy)
-	m.ports.named, m.peers.keys = map[string]*port{}, map[ident.Switch]peerKey{}
-	m.flows.queued = map[string]*flowChange{}
+	m.assemble()
 	m.courier = courier{random: m.random, credit: credit{bytes: receipt.RestingCredit}, phase: now.Add(-time.Duration(m.random.Int64N(int64(time.Hour))))}
 	m.outbox.courier = &m.courier
-	m.pace()
+	m.uplink.pace()
 	m.relaying = relaying{m: m, node: relay.New(&m.relaying, m.random)}
 	m.chooseHomes()
 	m.flows.listing.wanted, m.out.ListPorts = true, true
@@ -125,11 +146,11 @@ func (m *Machine) Flush(now time.Time) Effects {
 	m.now = now
 	retry := m.courier.tick(now, m.stream.stoodBy())
 	role, roleWake := m.relaying.role()
-	m.tickPorts()
-	peersWake := m.askAboutPeers()
+	m.links.tick()
+	peersWake := m.peers.askAboutWanted()
 	rulesWake := m.tickRules()
 	m.tickSurvey()
-	listingWake := m.tickListing()
+	listingWake := m.flows.tickListing()
 	m.reviewHoldings()
 	wiringWake := m.tickWiring()
 	if m.ports.listed {
@@ -140,7 +161,7 @@ func (m *Machine) Flush(now time.Time) Effects {
 	relayWake := m.relaying.flush(role)
 	m.out.Send = m.post()
 	out := m.out
-	out.Wake = earliest(m.courier.wake(), m.ports.wake, m.surveyWake(), m.streamWake(), peersWake, listingWake, wiringWake, roleWake, relayWake, rulesWake)
+	out.Wake = earliest(m.courier.wake(), m.ports.wake, m.survey.wake(), m.stream.wake(), peersWake, listingWake, wiringWake, roleWake, relayWake, rulesWake)
 	m.out = Effects{Frames: out.Frames[:0]}
 	return out
 }
@@ -151,7 +172,7 @@ func (m *Machine) Status() Status {
 	return Status{
 		Booted: s.booted, Switch: s.id, Saved: s.saved.Position, Unconfirmed: len(s.window), Connected: m.courier.inReach(m.courier.homes),
 		Starved: m.courier.waits() && m.courier.tries > 0 && !m.courier.reachesHonest(),
-		Late:    m.late() || !s.enrolled || m.outbox.backlog > 0,
+		Late:    m.stream.late() || !s.enrolled || m.outbox.backlog > 0,
 		Settled: m.settled(),
 	}
 }
@@ -164,30 +185,6 @@ func (m *Machine) settled() bool {
 
 // Roster returns the newest controllers that the machine knows of.
 func (m *Machine) Roster() *cert.Roster { return m.lineage.Roster() }
-
-// certify tells the observer that the newest known version shows these changes.
-func (m *Machine) certify(tags ...Tag) {
-	for _, tag := range tags {
-		m.observer.Certified(tag, m.stream.newest.version)
-	}
-}
-
-// after returns a time between half of d and one and a half times d from now.
-func (m *Machine) after(d time.Duration) time.Time {
-	return m.now.Add(d/2 + time.Duration(m.random.Int64N(int64(d))))
-}
-
-// due reports whether t is set and has come.
-func (m *Machine) due(t time.Time) bool { return !t.IsZero() && !m.now.Before(t) }
-
-// atMostEvery reports whether d has passed since *last, and if so sets that to now.
-func (m *Machine) atMostEvery(d time.Duration, last *time.Time) bool {
-	if m.now.Sub(*last) < d {
-		return false
-	}
-	*last = m.now
-	return true
-}
 
 // earliest returns the first of the times that are set.
 func earliest(times ...time.Time) (first time.Time) {
@@ -203,7 +200,7 @@ func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Ti
 
 // doubled returns base, doubled n times, but at most limit.
 func doubled(base time.Duration, n int, limit time.Duration) time.Duration {
-	return min(base<<min(n, 16), limit)
+	return backoff.Doubling{First: base, Longest: limit}.After(n)
 }
 
 func appendTag(tags []Tag, tag Tag) []Tag {

@@ -27,26 +27,16 @@ func (m *Machine) portsSeen(span *pb.PortSpan, facts *receipt.Facts) {
 			continue
 		}
 		switch {
-		case p.phase == undecided && m.health(p) == broken:
-			m.enter(p, settled)
+		case p.phase == undecided && m.keepAlives.health(p) == broken:
+			m.ports.enter(p, settled)
 		case p.phase == checking && p.seq != 0 && p.seq <= facts.Stream.Seq:
-			m.supersede(p)
+			m.links.supersede(p)
 		case p.phase == checking && p.seq == 0 && p.missedAt < m.stream.newest.version:
 			p.missedAt = m.stream.newest.version
 			if p.misses++; p.misses > patience && p.tries > patience {
-				m.offer(p)
+				m.links.offer(p)
 			}
 		}
-	}
-}
-
-// supersede starts again after the other end has rebooted, or its key has been changed or revoked.
-// The growing pause keeps a neighbour that does so on purpose from filling the stream.
-func (m *Machine) supersede(p *port) {
-	m.prepareOffer(p)
-	m.retryPort(p, doubled(offerAgain, p.voided, supersedeLimit))
-	if p.voided++; p.voided > 1 {
-		m.peers.wanted = append(m.peers.wanted, uint32(p.peer.Switch))
 	}
 }
 
@@ -56,20 +46,20 @@ func (m *Machine) portSeen(record *fact.Port) {
 		if !record.SaysUp() {
 			return
 		}
-		p = m.port(record.Name)
+		p = m.ports.port(record.Name)
 	}
-	own := m.end(p).Counter
+	own := m.stream.end(p).Counter
 	switch order := record.Compare(own); {
 	case order > 0, order == 0 && (record.SaysUp() != p.up || p.up && record.Peer != p.peer):
 		m.reboot(fmt.Errorf("%w: statement %d about port %q", ErrStolenKey, record.N, p.name))
 	case order == 0:
 		if p.up && p.seq != 0 && p.phase != settled {
-			m.tellSaved(p)
+			m.ports.tellSaved(p)
 		}
-		m.enter(p, settled)
+		m.ports.enter(p, settled)
 	case record.Boot != own.Boot && record.SaysUp() && !p.saidDown:
-		m.recall(p, record.Peer)
+		m.links.recall(p, record.Peer)
 	case record.Generation == own.Generation && record.Boot == own.Boot:
-		m.release(p, record.N)
+		m.ports.release(p, record.N)
 	}
 }

@@ -30,7 +30,7 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 	} else {
 		m.courier.pushed(now, from, retryAfter)
 	}
-	m.bearWitness(from, message)
+	m.uplink.bearWitness(from, message)
 	saved := m.stream.saved.Position
 	if err := m.receiveProofs(from, message); err != nil {
 		m.courier.giveUpOn(now, from)
@@ -92,7 +92,7 @@ func (m *Machine) refused(by ident.Member, r *pb.ReportRefusal) {
 	// A controller that has no record to give refuses the boot before it is signed.
 	if !m.stream.enrolled || slices.ContainsFunc(m.stream.window, func(r *report) bool { return r.at == at }) {
 		m.observer.Refused(by, r)
-		m.failedBy(by)
+		m.uplink.failedBy(by)
 	}
 }
 
@@ -121,7 +121,8 @@ func (m *Machine) startAfresh() {
 	m.stream.hurry() // The pause is for thieves, who cannot bring about a recovery.
 	m.contest.race = race{}
 	m.stream.enrolled, m.stream.claim, m.stream.saved = false, claim{}, fact.Stream{}
-	m.peers, m.rules.proved = peerSet{keys: map[ident.Switch]peerKey{}}, 0
+	m.peers.forget()
+	m.rules.proved = 0
 }
 
 func (m *Machine) receiveRecord(from ident.Member, record *receipt.Record) error {
@@ -156,8 +157,8 @@ func (m *Machine) receiveRecord(from ident.Member, record *receipt.Record) error
 	if scope.GetStandings() {
 		m.standingsSeen(at, &facts)
 	}
-	if rewired, rekeyed := m.wiringSeen(at, &facts), m.peersSeen(&facts); rewired || rekeyed {
-		m.resumeHandshakes()
+	if rewired, rekeyed := m.wiring.seen(at, &facts), m.peers.seen(&facts); rewired || rekeyed {
+		m.links.resumeHandshakes()
 	}
 	// What follows holds only for the current boot, on the history that the newest version shares.
 	if s.booted && facts.Stream.Nonce == s.nonce && at.epoch == s.newest.epoch {
@@ -175,9 +176,9 @@ func (m *Machine) wants(scope *pb.RecordScope, at stamp) bool {
 	}
 	return scope.GetStandings() && m.holdings.standingsAt.before(at) ||
 		len(scope.GetEnrolments()) > 0 ||
-		scope.GetFloors() && m.wantsWiring(at) ||
+		scope.GetFloors() && m.wiring.wants(at) ||
 		scope.GetPorts() != nil && m.ports.unsettled > 0 ||
-		m.survey.ports.wants(scope, at) || m.survey.flows.wants(scope, at)
+		m.survey.portPages.wants(scope, at) || m.survey.flowPages.wants(scope, at)
 }
 
 // enrol takes the switch's number and key generation from the first record that proves them.
@@ -189,9 +190,9 @@ func (m *Machine) enrol(from ident.Member, sw ident.Switch, enrolments []receipt
 	}
 	s := &m.stream
 	s.enrolled, s.id, s.generation = true, sw, enrolments[i].Generation
-	m.pace()
+	m.uplink.pace()
 	m.courier.served(m.now, from)
-	m.askAboutNeighbours(from)
+	m.peers.askAboutNeighbours(from)
 	return nil
 }
 

@@ -183,7 +183,7 @@ func (r *relaying) Open(name string) bool {
 // open needs no handshake, which a switch that starts while it is cut off cannot have yet.
 func (r *relaying) open(p *port) bool {
 	_, planned := r.m.wiring.wires[p.name]
-	return r.m.health(p) == working && (planned || r.m.wiring.wires == nil)
+	return r.m.keepAlives.health(p) == working && (planned || r.m.wiring.wires == nil)
 }
 
 // Poll implements relay.Switch.

@@ -13,37 +13,37 @@ import (
 // still certified on proof alone, and the next survey checks the port.
 
 // tellSaved sends the word for the statement that this end has just seen proved.
-func (m *Machine) tellSaved(p *port) {
-	saved := &pb.LinkSaved{To: wireEnd(p.peer), Version: m.stream.newest.version}
-	m.out.Frames = append(m.out.Frames, Frame{p.name, encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_Saved{Saved: saved}})})
+func (ps *portSet) tellSaved(p *port) {
+	saved := &pb.LinkSaved{To: wireEnd(p.peer), Version: ps.stream.newest.version}
+	ps.out.Frames = append(ps.out.Frames, Frame{p.name, encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_Saved{Saved: saved}})})
 }
 
 // awaitSaved starts the wait of an end that has countersigned.
-func (m *Machine) awaitSaved(p *port) {
+func (ps *portSet) awaitSaved(p *port) {
 	if len(p.waiting) == 0 {
-		m.retryPort(p, checkLimit)
+		ps.retry(p, checkLimit)
 	} else {
-		m.retryPort(p, checkAfter)
+		ps.retry(p, checkAfter)
 	}
 }
 
-func (m *Machine) savedSeen(p *port, saved *pb.LinkSaved) {
+func (ps *portSet) savedSeen(p *port, saved *pb.LinkSaved) {
 	switch {
-	case p.phase != checking || p.seq != 0 || saved.To == nil || fact.EndOf(saved.To) != m.end(p):
-	case len(p.waiting) == 0 && !m.nearPortLimit():
-		m.enter(p, settled)
+	case p.phase != checking || p.seq != 0 || saved.To == nil || fact.EndOf(saved.To) != ps.stream.end(p):
+	case len(p.waiting) == 0 && !ps.nearLimit():
+		ps.enter(p, settled)
 		p.hearsay = true
-	case m.atMostEvery(checkAfter, &p.askedAt):
-		m.askOne(&pb.RecordQuery{MinVersion: saved.Version, Scope: &pb.RecordScope{Ports: &pb.PortSpan{First: p.name, Last: p.name}}})
+	case ps.atMostEvery(checkAfter, &p.askedAt):
+		ps.askOne(&pb.RecordQuery{MinVersion: saved.Version, Scope: &pb.RecordScope{Ports: &pb.PortSpan{First: p.name, Last: p.name}}})
 	}
 }
 
 // demandProof has a port that is settled on its neighbour's word wait for a record, and ask for one after a while.
-func (m *Machine) demandProof(p *port, after time.Duration) {
+func (ps *portSet) demandProof(p *port, after time.Duration) {
 	if p.hearsay {
-		m.enter(p, checking)
+		ps.enter(p, checking)
 	}
-	if p.phase == checking && (p.retryAt.IsZero() || p.retryAt.Sub(m.now) > after) {
-		m.retryPort(p, after)
+	if p.phase == checking && (p.retryAt.IsZero() || p.retryAt.Sub(ps.now) > after) {
+		ps.retry(p, after)
 	}
 }

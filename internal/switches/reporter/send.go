@@ -33,18 +33,6 @@ func (m *Machine) chooseHomes() {
 	m.courier.setControllers(m.now, ids, len(m.out.Homes))
 }
 
-// pace fits the courier's times to the switch's number.
-func (m *Machine) pace() {
-	c, number, seldom := &m.courier, m.stream.id, probeSeldom
-	if m.config.Installs {
-		seldom = probeForRules
-	}
-	c.number, c.idle = number, min(probeOften+time.Duration(number)*time.Duration(1+number/witnesses)*probePerSwitch, seldom)
-	if c.sounding.pause, c.trial.pause = unnumberedPause, unnumberedPause; m.stream.enrolled {
-		c.sounding, c.trial = cure{pause: min(soundEvery+time.Duration(number)*soundPerSwitch, cureLimit)}, cure{pause: min(time.Duration(number)*trialPerSwitch, cureLimit)}
-	}
-}
-
 // Measured gives a round trip to a controller that the driver has seen. The machine also measures them itself.
 func (m *Machine) Measured(id ident.Member, roundTrip time.Duration) {
 	m.courier.measured(id, roundTrip)
@@ -55,20 +43,9 @@ func (m *Machine) Reached(now time.Time, id ident.Member) {
 	if m.now = now; m.courier.find(id) == nil {
 		return
 	}
-	m.repeatTo(id)
+	m.uplink.repeatTo(id)
 	if m.outbox.probe(m.now, id); !m.stream.enrolled && m.peers.asked == 0 {
-		m.askAboutNeighbours(id)
-	}
-}
-
-// repeatTo gives a controller the reports that it has missed, if it is the carrier or a standby.
-func (m *Machine) repeatTo(id ident.Member) {
-	if order := m.courier.order(m.now); slices.Contains(order, uint32(id)) {
-		for _, r := range m.stream.window[:m.outbox.sent] {
-			if !r.isBulk() {
-				m.sendReport(id, r, order)
-			}
-		}
+		m.peers.askAboutNeighbours(id)
 	}
 }
 
@@ -76,15 +53,7 @@ func (m *Machine) repeatTo(id ident.Member) {
 func (m *Machine) Lost(now time.Time, id ident.Member) {
 	m.now = now
 	m.courier.lost(now, id)
-	m.failedBy(id)
-}
-
-// failedBy spares bulk its wait, since no standby has it.
-func (m *Machine) failedBy(id ident.Member) {
-	if slices.ContainsFunc(m.stream.window, (*report).isBulk) {
-		m.courier.giveUpOn(m.now, id)
-		m.stream.forgetCopies(func(holder ident.Member) bool { return holder == id })
-	}
+	m.uplink.failedBy(id)
 }
 
 func (r *report) isBulk() bool { return len(r.entry) > MaxSmall }
@@ -133,7 +102,7 @@ func (m *Machine) send(retry bool) {
 	}
 	c.reviewSpell(m.now)
 	// While more receipts are late, those changes have yet to be signed.
-	if m.sendReports(); c.tries == 0 && !m.late() {
+	if m.uplink.sendReports(); c.tries == 0 && !m.stream.late() {
 		o.late = false
 	}
 	o.mendWays(m.now, retry, m.stream.enrolled)
@@ -148,18 +117,7 @@ func (m *Machine) send(retry bool) {
 	}
 	o.askForCredit(m.now, asked, retry)
 	o.keepInTouch(m.now)
-	c.arm(m.now, len(m.stream.window) > 0 || !m.stream.enrolled || o.backlog > 0 || m.contesting() || m.portsAreLate(), m.allowance(), m.spent())
-}
-
-// spent returns how long the oldest report that is timed has waited. Receipts for those before it give it no new wait, or a liar
-// would hand them out one by one.
-func (m *Machine) spent() time.Duration {
-	for _, r := range m.stream.window {
-		if !r.timedFrom.IsZero() {
-			return m.now.Sub(r.timedFrom)
-		}
-	}
-	return 0
+	c.arm(m.now, len(m.stream.window) > 0 || !m.stream.enrolled || o.backlog > 0 || m.contesting() || m.survey.portsAreLate(), m.allowance(), m.uplink.spent())
 }
 
 // allowance returns how much longer than usual the reports under way may take. To send bulk again feeds an overload, so it
@@ -182,62 +140,11 @@ func (m *Machine) heldUp() bool {
 	return m.backlog() > 0 || m.ports.unsettled > 0 && slices.ContainsFunc(m.ports.all, func(p *port) bool { return p.up && p.phase != settled })
 }
 
-// sendReports sends those that have not gone out. Of bulk, a retry has only the first report, unless a link-down waits behind it.
-func (m *Machine) sendReports() {
-	s, o := &m.stream, &m.outbox
-	if o.sent == len(s.window) {
-		return
-	}
-	all := m.courier.order(m.now)
-	for _, r := range s.window[o.sent:] {
-		if m.courier.tries > 0 && slices.ContainsFunc(s.window[:o.sent], (*report).isBulk) && s.downsUnderWay() == 0 {
-			return
-		}
-		order := all
-		if r.isBulk() {
-			if order = all[:1]; !m.courier.table.byDatagrams && !r.mayCopy(m.now, ident.Member(all[0]), m.courier.homes) {
-				order = nil
-			}
-		}
-		for i, id := range order {
-			// A quiet controller does all that a retry would ask for, if the report has reached it. So the carrier gets one more copy.
-			k := m.courier.find(ident.Member(id))
-			if r.carrier == 0 || r.isBulk() && !k.quiet(m.now) || !r.isBulk() && (i == 0 && m.courier.tries == 1 || !m.courier.spares(m.now, k)) {
-				m.sendReport(ident.Member(id), r, order)
-			}
-		}
-		if r.saysDown() || !slices.ContainsFunc(s.window[:o.sent+1], (*report).isBulk) {
-			r.timedFrom = m.now
-		}
-		r.carrier, o.sent = ident.Member(all[0]), o.sent+1
-	}
-}
-
-func (m *Machine) sendReport(to ident.Member, r *report, order []uint32) {
-	message := m.outbox.to(to, r.isBulk() && !m.courier.table.byDatagrams, len(r.entry))
-	message.Late, message.Patient = m.outbox.late, m.courier.patience() > 0
-	message.Reports, message.Order = append(message.Reports, r.entry), order
-	m.observer.Sent(to, r.at)
-}
-
-// servedBy takes word of a receipt. If the first carrier was only slow, it still has the bulk that a retry has left out.
-func (m *Machine) servedBy(id ident.Member) {
-	c, o, bulk := &m.courier, &m.outbox, slices.ContainsFunc(m.stream.window, (*report).isBulk)
-	if c.tries > 0 && c.table.excused && slices.ContainsFunc(m.stream.window[o.sent:], func(r *report) bool { return r.carrier == id }) {
-		for o.sent < len(m.stream.window) && m.stream.window[o.sent].carrier == id {
-			o.sent++
-		}
-	} else if bulk {
-		id = 0 // A table stays with its lender.
-	}
-	c.served(m.now, id)
-}
-
 // post returns the messages that have gathered, complete.
 func (m *Machine) post() []Envelope {
 	for _, e := range m.outbox.messages {
 		if e.Message.Probe != nil && m.stream.witness.lost { // It knows of a fork, and waits for no turn.
-			m.bearWitness(e.To, &pb.HomeMessage{ShowNewest: true})
+			m.uplink.bearWitness(e.To, &pb.HomeMessage{ShowNewest: true})
 		}
 	}
 	all, joined := m.outbox.take()
@@ -264,35 +171,4 @@ func (m *Machine) complete(message *pb.SwitchMessage) {
 // Decided says that the driver has taken the decision with that seal.
 func (m *Machine) Decided(now time.Time, seal *pb.DecisionSeal) {
 	m.decided, m.decidedAt = stamp{seal.Epoch, seal.Version}, now
-}
-
-// ask asks the carrier. If it has been asked before it may be silent, behind or lying, so the standbys are asked too.
-func (m *Machine) ask(q *pb.RecordQuery, again bool) {
-	if m.relaying.ask(q); !again {
-		m.outbox.query(m.courier.carrier(), q)
-		return
-	}
-	for _, id := range m.courier.informants(m.now) {
-		m.outbox.query(id, q)
-	}
-	m.outbox.sound(m.now)
-}
-
-// askAll is for small answers that something waits for: the first good one counts.
-func (m *Machine) askAll(q *pb.RecordQuery) { m.ask(q, true) }
-
-// askOne asks about some ports. One may have asked before by its timer, or on its neighbour's word.
-func (m *Machine) askOne(q *pb.RecordQuery) {
-	m.ask(q, slices.ContainsFunc(m.ports.all, func(p *port) bool {
-		return p.phase == checking && (p.tries > 1 || p.tries > 0 && m.now.Sub(p.askedAt) < checkLimit)
-	}))
-}
-
-// recheckPorts ends the waits that grew while a receipt was late, and no port asked.
-func (m *Machine) recheckPorts() {
-	for _, p := range m.ports.all {
-		if len(p.waiting) > 0 && p.tries > 0 {
-			m.demandProof(p, 0)
-		}
-	}
 }

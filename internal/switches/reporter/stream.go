@@ -37,6 +37,8 @@ var (
 
 // stream is the switch's signed reports, and what is proved about them.
 type stream struct {
+	*shared
+
 	// id and generation are set once enrolled.
 	enrolled   bool
 	id         ident.Switch
@@ -121,26 +123,26 @@ func (m *Machine) tickStream() {
 	m.tickBoot()
 	if m.due(s.checkAt) {
 		s.checkAt = m.now.Add(checkEvery)
-		m.askAll(&pb.RecordQuery{})
+		m.uplink.askAll(&pb.RecordQuery{})
 	}
 }
 
-func (m *Machine) streamWake() time.Time {
-	switch s := &m.stream; {
+func (s *stream) wake() time.Time {
+	switch {
 	case len(s.window) > 0:
 		return earliest(s.checkAt, s.claim.gatherUntil)
-	case s.booted && s.heartbeatAt.After(m.now):
+	case s.booted && s.heartbeatAt.After(s.now):
 		return s.heartbeatAt
-	case !s.booted && s.bootAt.After(m.now):
+	case !s.booted && s.bootAt.After(s.now):
 		return s.bootAt
 	}
 	return time.Time{}
 }
 
 // late reports whether a receipt is overdue, as it is when the cluster has more work than it can do.
-func (m *Machine) late() bool {
-	window := m.stream.window
-	return len(window) > 0 && m.now.Sub(window[0].signedAt) > lateAfter
+func (s *stream) late() bool {
+	window := s.window
+	return len(window) > 0 && s.now.Sub(window[0].signedAt) > lateAfter
 }
 
 // signReports signs the waiting changes, as far as the credit goes. What must wait
@@ -149,7 +151,7 @@ func (m *Machine) late() bool {
 // What has waited also goes along with the first retry, and with what is sent again after an outage, or two slow commits in a row would add up.
 func (m *Machine) signReports(retry bool) {
 	s := &m.stream
-	late := m.late() && m.courier.spell != returning && (!retry || m.courier.tries > 1 || s.downsUnderWay() >= lateDowns)
+	late := m.stream.late() && m.courier.spell != returning && (!retry || m.courier.tries > 1 || s.downsUnderWay() >= lateDowns)
 	for s.booted && len(s.window) < evidence.Window {
 		room, full := m.room(), len(m.flows.queue) >= evidence.MaxObservations || m.backlog() >= evidence.MaxReportSize
 		d := draft{bulk: room > MaxSmall && full}
@@ -157,19 +159,19 @@ func (m *Machine) signReports(retry bool) {
 		case !late && m.courier.credit.bytes >= receipt.RestingCredit && len(m.ports.queue) > 0 && (room <= 0 || d.bulk):
 			// Links neither wait for the credit that flows have used, nor go with a table by a stream.
 			d.bulk = false
-			if m.draftPorts(&d); len(d.observations) == 0 { // The queue had only ports with nothing left to say.
+			if m.ports.draft(&d); len(d.observations) == 0 { // The queue had only ports with nothing left to say.
 				continue
 			}
 		case !late && room > 0:
-			m.draftPorts(&d)
-			m.draftFlows(&d)
+			m.ports.draft(&d)
+			m.flows.draft(&d)
 		case slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown) && s.downsUnderWay() < lateDowns:
-			if m.draftPorts(&d); len(m.flows.queue) <= maxRiders {
-				m.draftFlows(&d)
+			if m.ports.draft(&d); len(m.flows.queue) <= maxRiders {
+				m.flows.draft(&d)
 			}
-		case room > 0 && full && m.roomForFlows(): // The report is full, and waiting would save none.
-			m.draftPorts(&d)
-			m.draftFlows(&d)
+		case room > 0 && full && m.flows.hasRoom(): // The report is full, and waiting would save none.
+			m.ports.draft(&d)
+			m.flows.draft(&d)
 		}
 		if len(d.observations) == 0 && (len(s.window) > 0 || !m.due(s.heartbeatAt)) {
 			return
@@ -209,19 +211,18 @@ func (m *Machine) sign(body *pb.Report, r *report) {
 	r.link, r.entry, r.signedAt, s.unsaved = s.last, entry, m.now, s.unsaved+len(entry)
 	r.depth, r.load = m.flows.unconfirmed, s.unsaved
 	if s.window = append(s.window, r); len(s.window) == 1 {
-		m.streamMoved()
+		m.stream.startClocks()
 	}
 	heartbeat := fact.Heartbeat(s.id)
 	s.signedAt, s.heartbeatAt = m.now, m.after(heartbeat/6).Add(heartbeat*3/4)
 	m.observer.Signed(r.at, entry)
 }
 
-// streamMoved starts the clocks of the oldest unconfirmed report.
-func (m *Machine) streamMoved() {
-	s := &m.stream
-	s.movedAt, s.passedBy, s.passedAt, s.checkAt = m.now, 0, 0, time.Time{}
+// startClocks starts the clocks of the oldest unconfirmed report.
+func (s *stream) startClocks() {
+	s.movedAt, s.passedBy, s.passedAt, s.checkAt = s.now, 0, 0, time.Time{}
 	if len(s.window) > 0 {
-		s.checkAt = m.after(checkEvery)
+		s.checkAt = s.after(checkEvery)
 	}
 }
 
@@ -235,10 +236,10 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 	switch {
 	case i >= 0:
 		m.observer.Saved(proof)
-		if m.servedBy(proof.Home); m.late() {
-			m.recheckPorts()
+		if m.uplink.servedBy(proof.Home); m.stream.late() {
+			m.ports.recheck()
 		}
-		m.doubtFlows(before, s.window[:i+1])
+		m.survey.doubtFlows(before, s.window[:i+1])
 		m.confirm(i + 1)
 	case !s.booted:
 		m.claimPassed(before)
@@ -259,36 +260,21 @@ func (m *Machine) confirm(n int) {
 	s := &m.stream
 	m.flows.depth.saved(m.now.Sub(s.window[n-1].signedAt), s.window[n-1])
 	for _, r := range s.window[:n] {
-		m.certifyFlows(r.tags)
+		m.survey.certifyFlows(r.tags)
 		m.flows.unconfirmed -= r.flows
 		s.unsaved -= len(r.entry)
 		for _, said := range r.ports {
-			m.portReported(said)
-			m.upReported(said, r.at.Seq)
+			m.ports.reported(said)
+			m.ports.upReported(said, r.at.Seq)
 		}
 	}
 	if s.window = slices.Delete(s.window, 0, n); len(s.window) == 0 && m.flows.idle() {
 		m.flows.depth.carries = 0 // The next table may find another line.
 	}
-	m.streamMoved()
+	m.stream.startClocks()
 	m.outbox.sent = max(m.outbox.sent-n, 0)
 	if !s.booted {
 		m.claimSaved()
-	}
-}
-
-// upReported settles a link-up whose receipt shows that the view stored it. For any other it asks for the port's record.
-func (m *Machine) upReported(said statement, seq uint64) {
-	p, saved := said.port, &m.stream.saved
-	switch stored, current := saved.Padded && saved.Lapsed < seq, p.phase == checking && p.n == said.n; {
-	case !said.up:
-	case stored && current:
-		m.tellSaved(p)
-		m.enter(p, settled)
-	case stored:
-		m.release(p, said.n)
-	case current:
-		m.retryPort(p, 0)
 	}
 }
 
@@ -302,8 +288,8 @@ func (m *Machine) reboot(why error) {
 	s.booted, s.bootAt = false, m.after(doubled(rebootAfter, s.reboots, rebootLimit))
 	s.reboots++
 	m.dropWindow()
-	m.resetPorts()
-	m.forgetFlowChanges()
+	m.links.reset()
+	m.flows.forgetChanges()
 }
 
 // hurry ends the pause before a boot, since the driver has a change.
@@ -315,7 +301,7 @@ func (m *Machine) dropWindow() {
 		m.survey.tags = append(m.survey.tags, r.tags...)
 	}
 	s.window, m.flows.unconfirmed = nil, 0
-	m.streamMoved()
+	m.stream.startClocks()
 	s.unsaved, m.outbox.sent = 0, 0
 }
 
@@ -346,4 +332,16 @@ func (d *draft) add(o *pb.Observation) bool {
 	}
 	d.observations, d.size, d.ups = append(d.observations, o), size, ups
 	return true
+}
+
+// certify tells the observer that the newest known version shows these changes.
+func (s *stream) certify(tags ...Tag) {
+	for _, tag := range tags {
+		s.observer.Certified(tag, s.newest.version)
+	}
+}
+
+// end returns this end of a port's link, with its newest counter.
+func (s *stream) end(p *port) fact.End {
+	return fact.End{Switch: s.id, Name: p.name, Counter: fact.Counter{Generation: s.generation, Boot: s.last.at.Boot, N: p.n}}
 }

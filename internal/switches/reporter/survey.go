@@ -17,7 +17,11 @@ const surveyEvery = 15 * time.Minute
 // it changes during the survey is in the queue or the window anyway. So each page need only be no
 // older than the reports that were signed before the survey began.
 type survey struct {
-	ports, flows transfer
+	*shared
+	flows  *flowTable
+	stream *stream
+
+	portPages, flowPages transfer
 	// mostPorts is the most port records that a survey has read, and counting how many this one has.
 	mostPorts, counting int
 	// portsRead says whether this boot has read all its ports.
@@ -55,7 +59,7 @@ const (
 	surveyed
 )
 
-func (s *survey) done() bool { return s.stage == surveyed && !s.owed && !s.ports.active() }
+func (s *survey) done() bool { return s.stage == surveyed && !s.owed && !s.portPages.active() }
 
 // Reconcile has the switch listed again, and surveyed. The tag is certified once the view holds the listed flows and no others.
 // A survey that is under way ends first, or frequent calls would let none end.
@@ -63,61 +67,54 @@ func (m *Machine) Reconcile(now time.Time, tag Tag) {
 	s := &m.survey
 	m.now, m.flows.listing.wanted, m.out.ListPorts = now, true, true
 	s.owed, s.nextTags = true, appendTag(s.nextTags, tag)
-	if m.stream.booted && !s.ports.active() {
+	if m.stream.booted && !s.portPages.active() {
 		m.surveyPorts()
 	}
 }
 
 func (m *Machine) surveyPorts() {
-	m.survey.ports, m.survey.counting = transfer{scope: &pb.RecordScope{Ports: &pb.PortSpan{}}, askAt: m.now}, 0
-	m.distrustHearsay()
+	m.survey.portPages, m.survey.counting = transfer{scope: &pb.RecordScope{Ports: &pb.PortSpan{}}, askAt: m.now}, 0
+	m.ports.distrustHearsay()
 }
 
 // portsAreLate reports whether the homes have failed to show this boot its ports. Until it has those, a dark one may be up in the view.
-func (m *Machine) portsAreLate() bool {
-	return m.stream.booted && !m.survey.portsRead && m.survey.ports.asks > 1
+func (s *survey) portsAreLate() bool {
+	return s.stream.booted && !s.portsRead && s.portPages.asks > 1
 }
 
-func (m *Machine) distrustHearsay() {
-	for _, p := range m.ports.all {
-		m.demandProof(p, checkLimit)
-	}
-}
-
-func (m *Machine) surveyFlows() {
-	s := &m.survey
+func (s *survey) readFlows() {
 	s.stage, s.number, s.inStep = reading, s.number+1, s.inStep && !s.doubtful
 	s.doubtful, s.foundMissing = false, false
 	s.tags, s.nextTags, s.owed = append(s.tags, s.nextTags...), nil, false
-	s.barrier, s.listing = m.stream.last.at.Seq, m.flows.listing.lastWanted()
-	s.flows = transfer{scope: &pb.RecordScope{Flows: &pb.FlowSpan{}}, askAt: m.now}
+	s.barrier, s.listing = s.stream.last.at.Seq, s.flows.listing.lastWanted()
+	s.flowPages = transfer{scope: &pb.RecordScope{Flows: &pb.FlowSpan{}}, askAt: s.now}
 }
 
 func (m *Machine) surveyAfterBoot() {
 	s := &m.survey
-	s.stage, s.flows, s.portsRead = unbegun, transfer{}, false
+	s.stage, s.flowPages, s.portsRead = unbegun, transfer{}, false
 	m.surveyPorts()
-	m.beginFirstSurvey()
+	m.survey.beginFirst()
 }
 
-// beginFirstSurvey reads no flows if either table is empty, as when a switch is new or has lost power.
-func (m *Machine) beginFirstSurvey() {
-	if !m.flows.listing.complete() {
+// beginFirst reads no flows if either table is empty, as when a switch is new or has lost power.
+func (s *survey) beginFirst() {
+	if !s.flows.listing.complete() {
 		return
 	}
-	m.surveyFlows()
-	if certified := m.stream.saved.Flows; m.flows.unconfirmed == 0 && (certified == 0 || m.flows.entries.Len() == 0) {
-		m.flows.clear = certified > 0
-		m.finishFlows()
+	s.readFlows()
+	if certified := s.stream.saved.Flows; s.flows.unconfirmed == 0 && (certified == 0 || s.flows.entries.Len() == 0) {
+		s.flows.clear = certified > 0
+		s.finishFlows()
 	}
 }
 
 // awaitsListing reports whether the survey lacks a listing that was wanted before it began.
-func (m *Machine) awaitsListing() bool { return m.flows.listing.taken < m.survey.listing }
+func (s *survey) awaitsListing() bool { return s.flows.listing.taken < s.listing }
 
-// surveyPaused reports whether the reading of flows waits for a listing, or for the stream: for its barrier, or for room in the queue.
-func (m *Machine) surveyPaused() bool {
-	return m.awaitsListing() || m.stream.saved.Seq < m.survey.barrier || m.flows.deletes > maxQueuedDeletes/2
+// paused reports whether the reading of flows waits for a listing, or for the stream: for its barrier, or for room in the queue.
+func (s *survey) paused() bool {
+	return s.awaitsListing() || s.stream.saved.Seq < s.barrier || s.flows.deletes > maxQueuedDeletes/2
 }
 
 func (m *Machine) tickSurvey() {
@@ -125,33 +122,32 @@ func (m *Machine) tickSurvey() {
 	if !m.stream.booted {
 		return
 	}
-	if m.reportMissingFlows(); s.stage == surveyed && m.due(s.nextAt) {
+	if m.survey.reportMissingFlows(); s.stage == surveyed && m.due(s.nextAt) {
 		m.Reconcile(m.now, 0)
 	}
 	if s.stage == unbegun {
-		m.beginFirstSurvey()
+		m.survey.beginFirst()
 	} else if s.stage == surveyed && s.owed {
-		m.surveyFlows()
+		m.survey.readFlows()
 	}
-	if m.tickTransfer(&s.ports, false, false); !m.surveyPaused() {
-		m.tickTransfer(&s.flows, m.stream.saved.FlowBytes > MaxSmall, len(s.tags) > 0)
+	if m.uplink.tickTransfer(&s.portPages, false, false); !m.survey.paused() {
+		m.uplink.tickTransfer(&s.flowPages, m.stream.saved.FlowBytes > MaxSmall, len(s.tags) > 0)
 	}
 }
 
-func (m *Machine) surveyWake() (wake time.Time) {
-	s := &m.survey
+func (s *survey) wake() (wake time.Time) {
 	switch {
-	case !m.stream.booted:
+	case !s.stream.booted:
 		return wake
-	case s.stage == unbegun && m.flows.listing.complete(), s.stage == finishing && !m.awaitsListing():
-		return m.now
+	case s.stage == unbegun && s.flows.listing.complete(), s.stage == finishing && !s.awaitsListing():
+		return s.now
 	case s.stage == surveyed:
 		wake = s.nextAt
-	case s.stage == reading && !m.surveyPaused():
-		wake = s.flows.dueAt()
+	case s.stage == reading && !s.paused():
+		wake = s.flowPages.dueAt()
 	}
-	if s.ports.active() {
-		wake = earliest(wake, s.ports.dueAt())
+	if s.portPages.active() {
+		wake = earliest(wake, s.portPages.dueAt())
 	}
 	return wake
 }
@@ -160,63 +156,62 @@ func (m *Machine) surveySeen(from ident.Member, scope *pb.RecordScope, at stamp,
 	var next *pb.RecordScope
 	switch s := &m.survey; {
 	case !m.stream.booted:
-	case s.ports.wants(scope, at):
+	case s.portPages.wants(scope, at):
 		s.counting += len(facts.Ports)
-		if s.mostPorts = max(s.mostPorts, s.counting); len(facts.Ports) > 0 && m.nearPortLimit() {
-			m.distrustHearsay()
+		if s.mostPorts = max(s.mostPorts, s.counting); len(facts.Ports) > 0 && m.ports.nearLimit() {
+			m.ports.distrustHearsay()
 		}
 		if facts.NextPort != "" {
 			next = &pb.RecordScope{Ports: &pb.PortSpan{First: facts.NextPort}}
 		}
-		s.ports.turn(m.now, from, next)
+		s.portPages.turn(m.now, from, next)
 		s.portsRead = s.portsRead || next == nil
-	case s.flows.wants(scope, at):
+	case s.flowPages.wants(scope, at):
 		if facts.Flows.Next != nil {
 			next = &pb.RecordScope{Flows: &pb.FlowSpan{From: facts.Flows.Next}}
 		}
-		s.flows.turn(m.now, from, next)
+		s.flowPages.turn(m.now, from, next)
 		number := s.number
 		for _, f := range facts.Flows.Items {
-			m.flowSeen(encodeFlow(f))
+			m.survey.flowSeen(encodeFlow(f))
 		}
 		if next == nil && number == s.number {
-			m.finishFlows()
+			m.survey.finishFlows()
 		}
 	}
 }
 
-func (m *Machine) flowSeen(certified Flow) {
-	switch e, found := m.flows.find(certified); {
+func (s *survey) flowSeen(certified Flow) {
+	switch e, found := s.flows.find(certified); {
 	case !found:
-		m.queueFlow(certified, true, 0)
+		s.flows.enqueue(certified, true, 0)
 	case e.value == certified.value:
-		e.surveyed = m.survey.number
+		e.surveyed = s.number
 	}
 }
 
 // finishFlows begins to report the flows that the record lacks or has wrong.
-func (m *Machine) finishFlows() {
-	s := &m.survey
-	s.stage, s.flows, s.unsearched, s.nextAt = finishing, transfer{}, m.flows.entries.Len(), m.after(surveyEvery)
-	m.planRecheck()
+func (s *survey) finishFlows() {
+	s.stage, s.flowPages, s.unsearched, s.nextAt = finishing, transfer{}, s.flows.entries.Len(), s.after(surveyEvery)
+	s.planRecheck()
 }
 
-func (m *Machine) reportMissingFlows() {
-	s, t := &m.survey, &m.flows
-	if s.stage != finishing || m.awaitsListing() {
+func (s *survey) reportMissingFlows() {
+	t := s.flows
+	if s.stage != finishing || s.awaitsListing() {
 		return
 	}
 	done := t.walk(&s.unsearched, func(e flowEntry) {
 		if e.surveyed != s.number {
 			e.surveyed, s.foundMissing = s.number, true
-			m.queueFlow(e.Flow, false, 0)
+			s.flows.enqueue(e.Flow, false, 0)
 		}
 	})
 	if !done {
 		return
 	}
 	s.stage, s.inStep = surveyed, true
-	if restored := m.stream.saved.Restored(); restored || len(s.tags) > 0 {
+	if restored := s.stream.saved.Restored(); restored || len(s.tags) > 0 {
 		t.queue, s.tags = append(t.queue, &flowChange{surveyed: restored, tags: s.tags}), nil
 	}
 }

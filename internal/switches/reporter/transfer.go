@@ -59,7 +59,7 @@ func (t *transfer) wants(scope *pb.RecordScope, at stamp) bool {
 
 // Arriving says that bytes of a message have just come by a controller's stream.
 func (m *Machine) Arriving(now time.Time, from ident.Member) {
-	for _, t := range []*transfer{&m.survey.ports, &m.survey.flows} {
+	for _, t := range []*transfer{&m.survey.portPages, &m.survey.flowPages} {
 		if s, asked := t.sources[from]; asked {
 			s.arrivingUntil = now.Add(arrivalGap)
 			t.sources[from] = s
@@ -82,31 +82,31 @@ func (t *transfer) dueAt() time.Time {
 // haste. Copies of a large one would fill a slow line, so that is asked of one controller at a time.
 // Where datagrams are known to fail on some way, a small page is first asked for as a large one is: a controller whose short
 // answers arrive may still lose it. The second ask goes to all, in case that controller lies.
-func (m *Machine) tickTransfer(t *transfer, large, haste bool) {
-	if !t.active() || !m.due(t.dueAt()) {
+func (u *uplink) tickTransfer(t *transfer, large, haste bool) {
+	if !t.active() || !u.due(t.dueAt()) {
 		return
 	}
-	c := &m.courier
-	t.base = cmp.Or(t.base, m.stream.newest)
+	c := u.courier
+	t.base = cmp.Or(t.base, u.stream.newest)
 	q, quickAsks := &pb.RecordQuery{MinVersion: t.base.version, Scope: t.scope}, 1
 	doubtsDatagrams := t.asks >= datagramAsks || t.asks == 0 && c.needsStreams()
-	if large || doubtsDatagrams && c.reachesHonest() && !m.strained() {
-		m.relaying.ask(q)
-		m.askSource(t, q)
+	if large || doubtsDatagrams && c.reachesHonest() && !u.strained() {
+		u.relaying.ask(q)
+		u.askSource(t, q)
 		quickAsks = c.homes - 1
-	} else if m.ask(q, t.asks > 0 || t.failed || haste); t.failed || haste {
+	} else if u.ask(q, t.asks > 0 || t.failed || haste); t.failed || haste {
 		quickAsks = 0
 	}
-	if t.askAt = m.now.Add(RetryAfter + c.streamTrips()); t.asks >= quickAsks {
-		t.askAt = m.after(doubled(askAgainAfter, t.asks-quickAsks, askAgainLimit))
+	if t.askAt = u.now.Add(RetryAfter + c.streamTrips()); t.asks >= quickAsks {
+		t.askAt = u.after(doubled(askAgainAfter, t.asks-quickAsks, askAgainLimit))
 	}
-	t.asks, t.askedAt = t.asks+1, m.now
+	t.asks, t.askedAt = t.asks+1, u.now
 }
 
 // askSource asks the quickest controller that has yet to be asked for the page, or else the one that was asked longest ago.
 // One whose bytes are arriving is not asked.
-func (m *Machine) askSource(t *transfer, q *pb.RecordQuery) {
-	ids := slices.DeleteFunc(m.courier.informants(m.now), func(id ident.Member) bool { return m.now.Before(t.sources[id].arrivingUntil) })
+func (u *uplink) askSource(t *transfer, q *pb.RecordQuery) {
+	ids := slices.DeleteFunc(u.courier.informants(u.now), func(id ident.Member) bool { return u.now.Before(t.sources[id].arrivingUntil) })
 	if len(ids) == 0 {
 		return
 	}
@@ -117,8 +117,8 @@ func (m *Machine) askSource(t *transfer, q *pb.RecordQuery) {
 	if t.sources == nil {
 		t.sources = map[ident.Member]source{}
 	}
-	t.sources[id] = source{askedAt: m.now}
-	message := m.outbox.to(id, true, 0)
+	t.sources[id] = source{askedAt: u.now}
+	message := u.outbox.to(id, true, 0)
 	message.Queries = append(message.Queries, q)
 }
 

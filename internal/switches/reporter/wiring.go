@@ -16,6 +16,9 @@ const wiringAgain = 500 * time.Millisecond
 // wiringWatch is what the plan says of the switch's links. Every home sends word of a change unasked, and
 // the newest version holds, so one honest home is enough to keep it current.
 type wiringWatch struct {
+	*shared
+	stream *stream
+
 	// wires is by port, and from the version at. It is nil until a version no older than a boot of this
 	// run has been read, since a liar could offer one from before any change.
 	wires map[string]plan.Wire
@@ -33,9 +36,9 @@ type wiringWatch struct {
 	crowded bool
 }
 
-// watchesWiring reports whether the switch needs its part of the plan: for its gates or its adjacencies, or to choose among agents.
-func (m *Machine) watchesWiring() bool {
-	return m.config.Fences || m.config.Numbers || m.wiring.crowded
+// watched reports whether the switch needs its part of the plan: for its gates or its adjacencies, or to choose among agents.
+func (w *wiringWatch) watched() bool {
+	return w.config.Fences || w.config.Numbers || w.crowded
 }
 
 // neighbour is a switch's standing at a version. Until it is proved, at is the oldest version that will do.
@@ -48,10 +51,10 @@ type neighbour struct {
 func (m *Machine) tickWiring() time.Time {
 	w := &m.wiring
 	if m.config.Fences && w.review {
-		m.reviewGates()
+		m.links.reviewGates()
 	}
 	w.review = w.review && m.config.Fences
-	lacksWires := w.wires == nil && m.watchesWiring()
+	lacksWires := w.wires == nil && m.wiring.watched()
 	if !m.stream.booted || !lacksWires && w.unproved == 0 {
 		return time.Time{}
 	}
@@ -64,25 +67,24 @@ func (m *Machine) tickWiring() time.Time {
 	if lacksWires {
 		query.Scope = &pb.RecordScope{Floors: true, Adjacencies: m.config.Numbers}
 	}
-	m.askAll(query)
+	m.uplink.askAll(query)
 	return w.askAt
 }
 
-func (m *Machine) wantsWiring(at stamp) bool { return m.wiring.wires == nil || m.wiring.at.before(at) }
+func (w *wiringWatch) wants(at stamp) bool { return w.wires == nil || w.at.before(at) }
 
-// wiringSeen takes the wires and the neighbours' standings from a record, and reports whether the wires are new.
-func (m *Machine) wiringSeen(at stamp, facts *receipt.Facts) bool {
-	w := &m.wiring
-	current := facts.Stream.Boot > 0 && facts.Stream.Nonce == m.stream.nonce
-	whole := facts.Wires != nil && (facts.Adjacencies != nil || !m.config.Numbers)
-	rewired := whole && m.wantsWiring(at) && (current || w.wires != nil)
+// seen takes the wires and the neighbours' standings from a record, and reports whether the wires are new.
+func (w *wiringWatch) seen(at stamp, facts *receipt.Facts) bool {
+	current := facts.Stream.Boot > 0 && facts.Stream.Nonce == w.stream.nonce
+	whole := facts.Wires != nil && (facts.Adjacencies != nil || !w.config.Numbers)
+	rewired := whole && w.wants(at) && (current || w.wires != nil)
 	if rewired {
-		w.wires, w.at, w.askAt, w.review = facts.Wires, at, m.now.Add(wiringAgain), true
-		if m.config.Numbers {
-			w.numbers, m.out.Adjacencies = facts.Adjacencies.Record(), facts.Adjacencies
+		w.wires, w.at, w.askAt, w.review = facts.Wires, at, w.now.Add(wiringAgain), true
+		if w.config.Numbers {
+			w.numbers, w.out.Adjacencies = facts.Adjacencies.Record(), facts.Adjacencies
 		}
 	}
-	if !m.watchesWiring() {
+	if !w.watched() {
 		return rewired
 	}
 	if rewired {

@@ -65,18 +65,18 @@ func (w *witness) blame(seen fact.Stream) error {
 
 // bearWitness shows the certificate, or the changes of membership, that a controller has asked for. If they are lost, it asks
 // again at the next probe.
-func (m *Machine) bearWitness(to ident.Member, asks *pb.HomeMessage) {
+func (u *uplink) bearWitness(to ident.Member, asks *pb.HomeMessage) {
 	if !asks.ShowNewest && asks.TestifySince == nil {
 		return
 	}
-	if k := m.courier.find(to); k == nil || !m.atMostEvery(showEvery, &k.shownAt) {
+	if k := u.courier.find(to); k == nil || !u.atMostEvery(showEvery, &k.shownAt) {
 		return
 	}
-	shown := m.stream.witness.show()
+	shown := u.stream.witness.show()
 	if asks.ShowNewest {
-		m.outbox.to(to, false, len(shown)).Newest = shown
+		u.outbox.to(to, false, len(shown)).Newest = shown
 	}
-	if asks.TestifySince == nil || m.lineage.At(*asks.TestifySince) == nil {
+	if asks.TestifySince == nil || u.lineage.At(*asks.TestifySince) == nil {
 		return
 	}
 	var newest *pb.Certificate
@@ -84,7 +84,7 @@ func (m *Machine) bearWitness(to ident.Member, asks *pb.HomeMessage) {
 		newest = new(pb.Certificate)
 		_ = newest.UnmarshalVT(shown) // It was just encoded.
 	}
-	if t := m.lineage.Testify(*asks.TestifySince, newest, evidence.MaxReportSize); len(t.Changes) > 0 {
-		m.outbox.to(to, true, t.SizeVT()).Testimony = t
+	if t := u.lineage.Testify(*asks.TestifySince, newest, evidence.MaxReportSize); len(t.Changes) > 0 {
+		u.outbox.to(to, true, t.SizeVT()).Testimony = t
 	}
 }
