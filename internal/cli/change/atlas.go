@@ -45,9 +45,8 @@ func (w *world) keptIn(other *world) []uint32 {
 			continue
 		}
 		here, has := there, sameIDs
-		if l := other.Plan.Link(there); !has && w.Plan.Switch(l.A) != nil {
-			here, has = w.Plan.LinkAt(l.A, l.APort)
-			has = has && unpriced(w.Plan.Link(here)) == unpriced(l)
+		if !has {
+			here, has = w.linkLike(other.Plan.Link(there))
 		}
 		if !has || !w.carries(here) || w.carrying.Weight(here) > other.carrying.Weight(there) {
 			return nil

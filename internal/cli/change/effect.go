@@ -48,8 +48,9 @@ type Effect struct {
 	Quarantined []string `json:"quarantined"`
 	// NotUp names the links that the change adds or alters, and that carry no route until they are cabled.
 	NotUp []string `json:"not_up"`
-	// CapacityUnjudged says that links have capacities. The effect takes no notice of those, so services may also move, wait or stop for want of room.
-	CapacityUnjudged bool `json:"capacity_unjudged,omitempty"`
+	Shortage
+	// Waiting names the services that get no room for their new bandwidth, or none at all if they are new.
+	Waiting []string `json:"waiting,omitempty"`
 	// Changes lists the routes seen to differ, lost ones first and then by their rise in cost.
 	Changes []RouteChange `json:"changes"`
 }
@@ -74,6 +75,7 @@ func (e *Effect) harms() []harm {
 		{"leave", e.Stranded, ", and "},
 		{"leave no route from", lost, ", "},
 		{"stop", e.Stopped, ", "},
+		{"leave no room for", e.NoRoom, ", "},
 		{"loosen the constraints of", e.Loosened, ", "},
 		{"displace", e.Displaced, ", "},
 		{"use the port and VLAN of", e.Sharing, ", "},
@@ -127,7 +129,7 @@ func effectOf(p *Proposal, now time.Time, onlyHarms bool) (*Effect, error) {
 	}
 	before, after := base(now), next(now)
 	c := comparison{before: before, after: after, changes: map[pair]RouteChange{}, paths: map[pair]RouteChange{}}
-	e := &Effect{CutOff: []string{}, Quarantined: []string{}, NotUp: []string{}, Changes: []RouteChange{}, CapacityUnjudged: p.Next.HasCapacities()}
+	e := &Effect{CutOff: []string{}, Quarantined: []string{}, NotUp: []string{}, Changes: []RouteChange{}}
 	if p.Cabling != nil {
 		e.Version = new(p.Cabling.wire.Version)
 	}
@@ -155,6 +157,7 @@ func effectOf(p *Proposal, now time.Time, onlyHarms bool) (*Effect, error) {
 		}
 	}
 	e.noteLostReach(before, after)
+	e.Shortage, e.Waiting = p.shortageOf(before, after)
 	for _, end := range drainEnds(p.Base, now) {
 		before, after = base(end), next(end)
 		e.noteLostReach(before, after)

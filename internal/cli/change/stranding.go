@@ -11,7 +11,7 @@ import (
 )
 
 // CheckDrain objects to an on-call change whose drain ends a longer one early, or at any time leaves a service or two
-// other switches with no route, or that a service may not be able to leave. It judges the planned links, and also those of the change's cabling.
+// other switches with no route, or a service with no room, or that a service may not be able to leave. It judges the planned links, and also those of the change's cabling.
 func CheckDrain(p *Proposal, now time.Time) error {
 	d, err := p.Drains()
 	if err != nil {
@@ -62,6 +62,9 @@ func CheckDrain(p *Proposal, now time.Time) error {
 	more = Beyond(services, more)
 	objections = append(objections, objectTo("stopped", more,
 		"this would drop the traffic of %s: the paths that are left cross a link that is not usable or lets no service in, or a switch that takes no new rules or has lost its filter", some(more, ", ")))
+	short, _ := p.shortageOf(liveBefore(now), liveAfter(now))
+	objections = append(objections, objectTo("no room", short.NoRoom,
+		"no path that is left has room for %s, so the drain would overbook links, and those services would then be stopped", some(short.NoRoom, ", ")))
 	sending := p.Cabling.sending(all)
 	held := immovable(plannedBefore(now), liveBefore(now), d, sending)
 	unheard := Beyond(held, p.Cabling.unheeding(liveBefore(now), d, sending))

@@ -122,6 +122,14 @@ func (w *world) links(r route.Route) []plan.Link {
 	return links
 }
 
+// linkLike returns the id of the link between the same ports as one of another plan.
+func (w *world) linkLike(l plan.Link) (id uint32, has bool) {
+	if w.Plan.Switch(l.A) != nil {
+		id, has = w.Plan.LinkAt(l.A, l.APort)
+	}
+	return id, has && unpriced(w.Plan.Link(id)) == unpriced(l)
+}
+
 func (w *world) usable(link uint32) bool { return w.costs.At(link) != costs.Unusable }
 
 // carries reports whether a link takes services.

@@ -194,14 +194,14 @@ func printEffect(line printer, e *change.Effect) {
 	}
 	byName := func() {
 		list("STOPPED, for want of a path", ", ", e.Stopped)
+		list("OVERBOOKED", "; ", e.Overbooked)
+		list("STOPPED, for want of room", ", ", e.NoRoom)
+		list("WAITING, as no path has room for their bandwidth", ", ", e.Waiting)
 		list("NO LONGER KEPT from a link or duct that they avoid", ", ", e.Loosened)
 		list("DISPLACED, so that they carry nothing", ", ", e.Displaced)
 		list("ALREADY AT a port and VLAN that the change uses", ", ", e.Sharing)
 		list("QUARANTINED", "; ", e.Quarantined)
 		list("not up, so unused until it is", "; ", e.NotUp)
-		if e.CapacityUnjudged {
-			line("  CAPACITY IS NOT JUDGED: services may also move, wait or stop for want of room. 'cairnctl links' shows what is reserved.")
-		}
 	}
 	if len(e.Changes)+len(e.CutOff)+len(e.Stranded)+len(e.Stopped) == 0 && e.Complete {
 		line("%s, no route changes.", basis)

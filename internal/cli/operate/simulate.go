@@ -24,17 +24,28 @@ type simulation struct {
 func (r simulation) print(line printer) {
 	const most = 30
 	line("%s", lookup.Tag(r.Version, r.Stale, time.Duration(r.AgeMS)*time.Millisecond))
-	line("Services: %d. Failures tried: %d, of which %d would leave a service with no route.", r.Services, r.Tried, len(r.Failures))
+	line("Services: %d. Failures tried: %d, of which %d would stop a service.", r.Services, r.Tried, len(r.Failures))
 	if len(r.Unrouted) > 0 {
 		line("Left out, as they have NO ROUTE NOW: %s", change.Some(r.Unrouted))
+	}
+	if len(r.Waiting) > 0 {
+		line("Not counted in the loads, as they have NO ROOM NOW: %s", change.Some(r.Waiting))
 	}
 	if len(r.Deaf) > 0 {
 		line("More may be lost, as these switches take no new rules: %s", change.Some(r.Deaf))
 	}
 	for _, f := range r.Failures[:min(len(r.Failures), most)] {
-		line("%s %s loses %d: %s", f.Kind, f.Name, len(f.Lost), change.Some(f.Lost))
+		if len(f.Lost) > 0 {
+			line("%s %s loses %d: %s", f.Kind, f.Name, len(f.Lost), change.Some(f.Lost))
+		}
 		if len(f.Unpaired) > 0 {
 			line("  either half of a diverse pair may be the one: %s", change.Some(f.Unpaired))
+		}
+		if len(f.NoRoom) > 0 {
+			line("%s %s leaves no room for %d: %s", f.Kind, f.Name, len(f.NoRoom), change.Some(f.NoRoom))
+		}
+		if len(f.Overbooked) > 0 {
+			line("  until they are stopped, they overbook %s", change.Some(f.Overbooked))
 		}
 	}
 	if len(r.Failures) > most {
@@ -46,7 +57,7 @@ func (r simulation) print(line printer) {
 func Simulate(connect Connect) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "simulate",
-		Short:   "List the services that the failure of each link, duct or switch would leave with no route",
+		Short:   "List the services that the failure of each link, duct or switch would leave with no route, or no room",
 		Example: "  cairnctl simulate\n  cairnctl simulate --each link,duct --json",
 	}
 	each, show := cmd.Flags().StringSlice("each", []string{"link", "duct", "switch"}, "the `KINDS` of failure to try"), reporting(cmd)

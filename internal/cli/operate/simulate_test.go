@@ -16,3 +16,19 @@ func TestSimulateNamesWhatEachFailureWouldLose(t *testing.T) {
 	s.refuses("cairnctl simulate --each link,port", `not "port"`)
 	s.refuses("cairnctl simulate --each=", `not ""`)
 }
+
+// Two ways join e2 and w2, of which the dearer leads by fw. Each has room for one of the services.
+func TestSimulateAndThePreviewsNameTheServicesThatFindNoRoom(t *testing.T) {
+	s := founded(t)
+	s.change("--capacity w2,3,100M --capacity fw,2,100M --service a,10.0.0.0/8,e2,w2,bandwidth=60M --service b,11.0.0.0/8,e2,w2,bandwidth=60M")
+	s.says("cairnctl simulate --each link", "link w2:3 - e2:3 leaves no room for 1: a\n  until they are stopped, they overbook fw:2 - e2:2\n", "link w2:2 - fw:1 leaves no room for 1: b\n")
+	s.says("cairnctl simulate --each link --json", `"lost": []`, `"no_room": [`, `"overbooked": [`)
+	s.says("cairnctl drain w2 3 --dry-run", "OVERBOOKED: fw:2 - e2:2\n", "STOPPED, for want of room: a\n")
+	s.refuses("cairnctl drain w2 3"+onCallKey, "no path that is left has room for a,")
+	s.says("cairnctl plan draft lower --capacity fw,2,50M", "STOPPED, for want of room: b\n")
+	s.says("cairnctl plan draft raise --service a,10.0.0.0/8,e2,w2,bandwidth=200M", "has room for their bandwidth: a\n")
+	s.change("--service c,12.0.0.0/8,e2,w2,bandwidth=60M", "has room for their bandwidth: c\n")
+	s.says("cairnctl simulate", "NO ROOM NOW: c\n")
+	s.change("--capacity fw,2,200M")
+	s.says("cairnctl drain w2 3"+onCallKey, "certified")
+}

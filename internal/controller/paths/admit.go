@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/room"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
@@ -58,13 +59,13 @@ func (w *work) visits(services []*service, inOrder bool) [][]step {
 
 // outrun reports whether the round has given away room that a placement counted on.
 func (w *work) outrun(p placement) bool {
-	return slices.ContainsFunc(p.demands[:], func(d *demand) bool { return d != nil && !d.lenient && len(p.steps) > 0 && w.exceeds(d, d.laid) })
+	return slices.ContainsFunc(p.demands[:], func(d *demand) bool { return d != nil && !d.Lenient && len(p.steps) > 0 && w.exceeds(d, d.laid) })
 }
 
 func (w *work) count(p placement) {
 	for _, d := range p.demands {
 		if d != nil {
-			w.searches -= d.searches
+			w.searches -= d.Searches
 		}
 	}
 }
@@ -95,8 +96,8 @@ func (w *work) place(s *service, shedding bool) placement {
 	}
 	for _, d := range p.demands {
 		if d.refused() && d.service.entered && !d.service.onBackup && !d.service.outdated {
-			if claims := w.holdingsAt(d.service, d.rate); !w.exceeds(d, claims) {
-				p.steps, d.laid = w.policing(w.book(d.service), uint64(d.rate)), claims
+			if claims := w.holdingsAt(d.service, d.Rate); !w.exceeds(d, claims) {
+				p.steps, d.laid = w.policing(w.book(d.service), uint64(d.Rate)), claims
 				return p
 			}
 		}
@@ -106,7 +107,7 @@ func (w *work) place(s *service, shedding bool) placement {
 	for i, d := range tried {
 		if d.refused() && d.service.entered {
 			p.demands[i] = w.demandOf(d.service, false)
-			p.demands[i].searches, p.demands[i].tries = d.searches, p.demands[i].tries+d.searches
+			p.demands[i].Searches, p.demands[i].Tries = d.Searches, p.demands[i].Tries+d.Searches
 		}
 	}
 	if p.demands != tried {
@@ -138,15 +139,15 @@ func (w *work) attempt(s *service, p *placement) {
 // refusal returns the steps by which a service that has found no path leaves the queue, unless its rule already says what is true.
 func (w *work) refusal(d *demand) []step {
 	s := d.service
-	if !d.met && (s.Constraints == "" || s.begun) {
+	if !d.Met && (s.Constraints == "" || s.begun) {
 		return nil
 	}
-	if lane, named := w.Lacking(&s.Service, s.refused); named && d.met && w.stillLacks(s, lane) {
+	if lane, named := w.Lacking(&s.Service, s.refused); named && d.Met && w.stillLacks(s, lane) {
 		return nil
 	}
 	refused := segment.Refusal{Rate: uint64(s.Bandwidth)}
-	if d.met {
-		refused = w.refusalAt(s, d.full)
+	if d.Met {
+		refused = w.refusalAt(s, d.Full)
 	}
 	b := w.book(s)
 	if refused == s.refused {
@@ -251,14 +252,14 @@ func byNumber(a, b *service) int { return cmp.Compare(a.ID, b.ID) }
 // keepRoom counts a service whose first switch has just booted, on its way from each neighbour, since its hops are lost.
 func (w *work) keepRoom(s *service) {
 	const neighbours = 4
-	b, d := w.book(s), &demand{service: s, rate: int64(s.Bandwidth)}
+	b, d := w.book(s), &demand{Demand: room.Demand{Rate: int64(s.Bandwidth)}, service: s}
 	if len(b.others) == 0 {
 		return
 	}
 	links := w.plan.LinksOf(s.From)
 	for _, id := range links[:min(len(links), neighbours)] {
 		at := w.across(id, s.From)
-		claims := slices.Collect(s.claims([]fabric.Share{{Lane: w.Lane(s.From, id), Parts: 1}}, d.rate))
+		claims := slices.Collect(s.claims([]fabric.Share{{Lane: w.Lane(s.From, id), Parts: 1}}, d.Rate))
 		for _, stop := range b.others[0].Stops[1:] {
 			if w.sameIsland(at, stop.Switch) {
 				r, _ := w.open().Segment(uint32(at), uint32(stop.Switch))

@@ -228,3 +228,67 @@ func TestAHandOverIsLostWithTheChangeThatForbidsItAndThePreviewSaysSo(t *testing
 		}
 	}
 }
+
+// Which of several services gives way can depend on where earlier events left them, so a few answers may differ.
+func TestSimulationsAndPreviewsNameTheServicesThatTheControllersStopForWantOfRoom(t *testing.T) {
+	t.Parallel()
+	var trials, short, differing int
+	for seed := *firstSeed; seed < *firstSeed+8**numSeeds; seed++ {
+		rng := rand.New(rand.NewPCG(seed, 59))
+		n := randomNetwork(rng)
+		for i := range n.Links {
+			n.Links[i].Capacity = pick[plan.Rate](rng, 0, 100, 100, 100, 200) * mega
+		}
+		w := newWorld(t, n, seed)
+		app := w.Grant(&pb.PlanGrant{Name: "a", Sites: []*pb.PlanSite{{}, {Port: segment.HandOver}}})
+		for i := range 12 {
+			carries := plan.WithBandwidth(fmt.Sprintf("11.%d.0.0/16", i), pick[plan.Rate](rng, 10, 30, 40, 60)*mega)
+			w.commit(time.Millisecond, app.Sign(viewtest.Put(fmt.Sprint(i), carries, pick(rng, n.Switches...).Name, pick(rng, n.Switches...).Name)))
+			w.settle()
+		}
+		conditions := w.hinder(n)
+		w.settle()
+		w.report(time.Minute, 1)
+		w.settle()
+		carried := slices.DeleteFunc(slices.Collect(w.View.Services()), func(s plan.Service) bool { return !w.carries(s) })
+		base, now := w.View.Plan(), time.UnixMicro(w.View.Time())
+		simulated := must(change.Simulate(t.Context(), base, w.cabling(conditions), now, []change.FailureKind{change.LinkFailure}))
+		l, named := pick(rng, w.links()...), []string(nil)
+		if len(simulated.Failures) > 0 && seed%4 < 2 {
+			worst := simulated.Failures[0].Name
+			l = w.links()[slices.IndexFunc(w.links(), func(l plan.Link) bool { return base.LinkText(l) == worst })]
+		}
+		if seed%2 == 0 {
+			if i := slices.IndexFunc(simulated.Failures, func(f change.Failure) bool { return f.Name == base.LinkText(l) }); i >= 0 {
+				named = slices.Concat(simulated.Failures[i].Lost, simulated.Failures[i].NoRoom)
+				short += min(1, len(simulated.Failures[i].NoRoom))
+			}
+			w.cut[wireOf(l)] = true
+		} else {
+			d := change.NewDraft(base)
+			if at := base.LinkRow(l).Ends()[0]; rng.IntN(2) == 0 {
+				d.Unwire(at)
+			} else {
+				d.SetCapacity(at, 35*mega)
+			}
+			p := must(d.Finish(""))
+			p.Cabling = w.cabling(conditions)
+			e := must(change.EffectOf(p, now))
+			named, short = slices.Concat(e.Stopped, e.NoRoom), short+min(1, len(e.NoRoom))
+			w.edit(must(p.Change.Edit()))
+		}
+		for range 3 {
+			w.settle()
+			w.report(time.Minute, 1)
+		}
+		w.settle()
+		wrong := slices.IndexFunc(carried, func(s plan.Service) bool { return w.carries(s) == slices.Contains(named, "a/"+s.Name) })
+		if trials++; wrong >= 0 {
+			t.Logf("seed %d: %v were named, which is wrong of %s", seed, named, carried[wrong].Name)
+			differing++
+		}
+	}
+	if t.Logf("of %d trials, %d foretold a shortage and %d differed", trials, short, differing); short < trials/12 || differing > trials/20 {
+		t.Fail()
+	}
+}

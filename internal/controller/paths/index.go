@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -151,7 +152,7 @@ func (x *index) replan(old *plan.Plan, news fabric.News) {
 	recast := news.Reloaded
 	for sw := range ident.Switch(old.NumSwitches()) {
 		if was, is := old.Switch(sw), x.plan.Switch(sw); was.Role != is.Role || was.Region != is.Region || was.Revoked != is.Revoked {
-			x.role[sw], recast = rolesOf(is.Role), true
+			x.role[sw], recast = netfile.SetOf(is.Role), true
 			x.touchRulesAt(sw)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/route"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
@@ -105,7 +106,7 @@ func join(a, b route.Route) route.Route {
 
 // pinned returns what a service holds even with no chain: its one switch, if a single rule there is its path, since that needs no reservation.
 func (x *index) pinned(s *side) (held route.Route) {
-	if s != nil && s.service.From == s.service.To && !s.service.barred && rolesOf(s.Roles...)&^x.role[s.service.From] == 0 {
+	if s != nil && s.service.From == s.service.To && !s.service.barred && netfile.SetOf(s.Roles...)&^x.role[s.service.From] == 0 {
 		held.Switches = []uint32{uint32(s.service.From)}
 	}
 	return held

@@ -131,7 +131,7 @@ func (w *work) following(b *book, ban diverse.Ban) (route.Route, bool) {
 			}
 		}
 		if led, ok := w.leading(d, w.Terms(&d.leader.Service), ban); ok {
-			if r, ok := w.by(s, b.Terms, waypointsOf(led), ban); ok {
+			if r, ok := w.by(s, b.Terms, lawful.WaypointsOf(led), ban); ok {
 				return r, true
 			}
 		}
@@ -147,7 +147,7 @@ func (w *work) leading(d *duplex, t *fabric.Terms, ban diverse.Ban) (route.Route
 	}
 	second := w.Terms(&d.second.Service)
 	for r, found, tries := first, ok, 0; found && tries < maxRivals; tries++ {
-		waypoints := waypointsOf(r)
+		waypoints := lawful.WaypointsOf(r)
 		if _, suits := w.by(d.second, second, waypoints, diverse.Ban{}); suits {
 			return r, true
 		}
@@ -162,13 +162,6 @@ func (w *work) leading(d *duplex, t *fabric.Terms, ban diverse.Ban) (route.Route
 		r, found = w.find(t, t.Unconstrained, ban)
 	}
 	return first, ok
-}
-
-func waypointsOf(r route.Route) (switches []ident.Switch) {
-	for _, i := range r.Waypoints() {
-		switches = append(switches, ident.Switch(r.Switches[i]))
-	}
-	return switches
 }
 
 // by returns the cheapest route within a ban that takes its waypoints from some of the leader's, if those have all its roles.
@@ -190,22 +183,9 @@ func (w *work) by(s *service, t *fabric.Terms, led []ident.Switch, ban diverse.B
 
 // through returns the search for a route with some waypoints, of which there is at least one.
 func through(from ident.Switch, waypoints []ident.Switch, to ident.Switch) lawful.Searcher {
-	return func(router *route.Router) (route.Route, bool) { return legs(from, waypoints, to, router.Segment) }
-}
-
-// legs joins those that a search finds from each of a route's stops to the next.
-func legs(from ident.Switch, waypoints []ident.Switch, to ident.Switch, search func(from, to uint32) (route.Route, bool)) (route.Route, bool) {
-	r, ends := route.Route{Switches: []uint32{uint32(from)}}, []int(nil)
-	for _, target := range append(slices.Clip(waypoints), to) {
-		leg, ok := search(r.Switches[len(r.Links)], uint32(target))
-		if !ok {
-			return route.Route{}, false
-		}
-		r.Cost, r.Switches, r.Links = r.Cost+leg.Cost, append(r.Switches, leg.Switches[1:]...), append(r.Links, leg.Links...)
-		ends = append(ends, len(r.Links))
+	return func(router *route.Router) (route.Route, bool) {
+		return lawful.Legs(from, waypoints, to, router.Segment)
 	}
-	r.Waypoint, r.Further = ends[0], ends[1:len(waypoints)]
-	return r, true
 }
 
 // joins reports whether some waypoints are all the leader's. Any will do for a service with no leader.

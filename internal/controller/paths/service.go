@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
@@ -57,7 +58,7 @@ type verdict struct {
 	astray bool
 	// unsure says that the verdict depends on more than its rules and turns: the cost of a path that is not followed, or a partner's egress.
 	unsure bool
-	roles  roleSet
+	roles  netfile.RoleSet
 	booking
 	// class is that of its chain, if the chain is fresh, and cost what its legs cost.
 	class segment.Class
@@ -92,7 +93,7 @@ type need struct {
 	service          *service
 	owner            ident.Application
 	from, to         ident.Switch
-	roles            roleSet
+	roles            netfile.RoleSet
 	withheld, unlaid bool
 	// asks says that it needs no repair, but admission.
 	asks bool
@@ -184,7 +185,7 @@ func (x *index) judge(s *service) (j judgement) {
 		return judgement{verdict: verdict{barred: true}}
 	}
 	b := x.book(s)
-	j.condemned, j.roles, j.barred, j.class = b.condemned, rolesOf(b.Roles...), b.Breach != lawful.None, segment.Unprotected
+	j.condemned, j.roles, j.barred, j.class = b.condemned, netfile.SetOf(b.Roles...), b.Breach != lawful.None, segment.Unprotected
 	j.unfinished, j.retired = len(b.staged()) > 0, b.ingress != nil && len(b.others) > len(b.staged())
 	j.begun = s.paired && (len(b.staged()) > 0 || b.current == nil && (b.ingress == nil || !b.entered.Parked()))
 	j.costed = b.Limits != nil && b.Limits.MaxCost > 0

@@ -7,14 +7,15 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/room"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
 const (
 	// shedEvery outlasts a decision's way into the view, so that no overbooking is undone twice.
 	shedEvery period = 21
-	// shedWork is in searches, and maxUnmoved bounds the services of one lane that find no other path before the round gives up on it.
-	shedWork, maxUnmoved = 2048, 8
+	// shedWork is in searches.
+	shedWork = 2048
 	// overbooking is how long a path that does not fit goes on after it has changed. Most failures are over by then.
 	overbooking = int64(30 * time.Second / time.Microsecond)
 	// atOnce is how far apart two paths may have come to a lane, and count as having come together. It covers the boot of a first switch.
@@ -60,7 +61,7 @@ func (w *work) relieve(lane fabric.Lane, gone *set[*service]) {
 		excess -= u.part
 	}
 	tried, unmoved := 0, 0
-	for ; tried < len(users) && excess > 0 && unmoved < maxUnmoved; tried++ {
+	for ; tried < len(users) && excess > 0 && unmoved < room.MaxUnmoved; tried++ {
 		if w.searches <= 0 {
 			return
 		} else if steps := w.movingOff(users[tried].service, lane); steps != nil {
@@ -72,10 +73,10 @@ func (w *work) relieve(lane fabric.Lane, gone *set[*service]) {
 	if unmoved < tried {
 		return
 	}
-	room := w.capacity(lane)
+	left := w.capacity(lane)
 	for i, u := range slices.Backward(users) {
-		if u.part <= room {
-			room -= u.part
+		if u.part <= left {
+			left -= u.part
 		} else if w.age(u.date) >= overbooking && (i < tried || w.searches > 0) {
 			var steps []step
 			if i >= tried {

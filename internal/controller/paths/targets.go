@@ -94,7 +94,7 @@ func (p *pair) restarts() (targets [2]*route.Route) {
 func (p *pair) soundRoute(i int, ban diverse.Ban) (route.Route, bool) {
 	b := p.sides[i].book
 	r, ok := p.route(b, ban)
-	return r, ok && !slices.ContainsFunc(waypointsOf(r), func(sw ident.Switch) bool {
+	return r, ok && !slices.ContainsFunc(lawful.WaypointsOf(r), func(sw ident.Switch) bool {
 		return p.stations[sw].unfiltering || b.ingress != nil && p.age(b.ingress.Date) < grace && p.stalls(b, sw, b.others...)
 	})
 }
@@ -126,7 +126,7 @@ func (p *pair) improves(i int, r route.Route) bool {
 	if path == nil || p.cramped(s.book) {
 		return true
 	}
-	if was, is := s.service.joins(s.service.waypoints), s.service.joins(waypointsOf(r)); was != is {
+	if was, is := s.service.joins(s.service.waypoints), s.service.joins(lawful.WaypointsOf(r)); was != is {
 		return is
 	}
 	isShaky := func(id uint32) bool { return p.going[id] == shaky }

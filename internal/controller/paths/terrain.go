@@ -7,14 +7,13 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
 // terrain is the links as searches see them.
 type terrain struct {
 	ends  [][2]ident.Switch
-	role  []roleSet
+	role  []netfile.RoleSet
 	going []going
 	// closed has the links that routes may use and services may not, and shunned those and the shaky ones.
 	closed, shunned set[uint32]
@@ -22,7 +21,7 @@ type terrain struct {
 
 	// island has a switch of each switch's island, and roles those that the island has, as of the era mapped.
 	island []ident.Switch
-	roles  []roleSet
+	roles  []netfile.RoleSet
 	mapped uint64
 }
 
@@ -36,26 +35,16 @@ const (
 	good
 )
 
-// roleSet has a bit for each of netfile.Roles.
-type roleSet uint8
-
-func rolesOf(roles ...plan.Role) (set roleSet) {
-	for _, role := range roles {
-		set |= 1 << slices.Index(netfile.Roles, role)
-	}
-	return set
-}
-
 // resurvey is survey for when any switch or link may have changed, and the links' ids.
 func (x *index) resurvey() {
 	x.era++
 	links, switches := x.plan.NumLinks(), x.plan.NumSwitches()
-	x.terrain = terrain{ends: make([][2]ident.Switch, links), going: make([]going, links), role: make([]roleSet, switches)}
+	x.terrain = terrain{ends: make([][2]ident.Switch, links), going: make([]going, links), role: make([]netfile.RoleSet, switches)}
 	x.stations = append(x.stations, make([]station, switches-len(x.stations))...)
 	x.resetLedger()
 	x.watchers, x.unbundled = map[outlet][]turnID{}, nil
 	for sw := range ident.Switch(switches) {
-		x.role[sw], x.stations[sw].unbundled = rolesOf(x.plan.Switch(sw).Role), nil
+		x.role[sw], x.stations[sw].unbundled = netfile.SetOf(x.plan.Switch(sw).Role), nil
 		x.noteSwitch(sw)
 	}
 	for _, id := range x.View().Unsteady() {
@@ -165,7 +154,7 @@ func (x *index) mapIslands() {
 		return
 	}
 	if x.mapped = x.era; x.island == nil {
-		x.island, x.roles = make([]ident.Switch, len(x.stations)), make([]roleSet, len(x.stations))
+		x.island, x.roles = make([]ident.Switch, len(x.stations)), make([]netfile.RoleSet, len(x.stations))
 	}
 	island := x.island
 	for sw := range island {

@@ -157,7 +157,7 @@ func (w *work) lay(b *book, c *fabric.Chain, l layout, turn bool) (steps []step)
 	// An ingress that has lost its rule no longer knows what it had retired. A decision to each switch voids any removal that is on its way.
 	again, rate := b.ingress == nil && len(b.others) > 1, w.rateOf(b)
 	if d := w.demandFor(b.Terms); d != nil {
-		rate, d.laid, d.found = uint64(d.rate), w.claimsIn(d, l), true
+		rate, d.laid, d.found = uint64(d.Rate), w.claimsIn(d, l), true
 	}
 	for i, stop := range c.Stops {
 		if i == 0 && !turn {

@@ -73,7 +73,7 @@ func TestIperfIsHeldToALinesBandwidthBothWaysAndASecondLineWaitsForRoom(t *testi
 	if links := strings.Join(strings.Fields(n.ctl("links")), " "); !strings.Contains(links, "a f1 f1 a 25M 20M 80%") {
 		t.Errorf("the links are shown as %s", links)
 	}
-	if preview := n.ctl("plan", "draft", filepath.Join(t.TempDir(), "change"), "--capacity", "a,f1,1M"); !strings.Contains(preview, "CAPACITY IS NOT JUDGED") {
+	if preview := n.ctl("plan", "draft", filepath.Join(t.TempDir(), "change"), "--capacity", "a,f1,1M"); !strings.Contains(preview, "STOPPED, for want of room: bank\n") {
 		t.Errorf("the preview is %s", preview)
 	}
 	n.plan(line("bank", "8M")...)
