@@ -70,6 +70,30 @@ func (v *verdict) mayBeShunned(link int, l LinkV, step, until moment) bool {
 	})
 }
 
+// mayHaveLapsed says whether an end restarted with a new key after one of a link's steps, and so long before a later time that
+// the other end may have stopped waiting. It trusts the new key only after a handshake, for which both need the controllers.
+func (v *verdict) mayHaveLapsed(link int, step, until moment) bool {
+	const grace, restart = 10 * time.Second, time.Second
+	return link < len(v.Links) && slices.ContainsFunc(v.Changes, func(c Change) bool {
+		rekeys := func(end int) bool { return strings.HasSuffix(c.Edits, "/"+sw(end)+".pub") }
+		return c.Outcome == "certified" && step < c.Ended+restart && until > c.Ended+grace && slices.ContainsFunc(v.Links[link].Ends[:], rekeys) &&
+			!v.bothServed(link, Span{c.Ended + restart, c.Ended + grace})
+	})
+}
+
+// bothServed says whether each end of a link got receipts in both halves of a span.
+func (v *verdict) bothServed(link int, during Span) bool {
+	middle := (during.Began + during.Ended) / 2
+	for _, end := range v.Links[link].Ends {
+		for _, half := range []Span{{during.Began, middle}, {middle, during.Ended}} {
+			if !slices.ContainsFunc(v.Receipts, func(r Report) bool { return r.Switch == end && r.At > half.Began && r.At < half.Ended }) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // keepAlives allows four keep-alives each way, and then time for a report and a fresh read.
 func (v *verdict) keepAlives() {
 	for _, m := range v.Mutes {

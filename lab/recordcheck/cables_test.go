@@ -1,6 +1,9 @@
 package main
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestOnlyItsFarEndsRevocationExcusesADownLink(t *testing.T) {
 	v := &verdict{Record: &Record{Changes: []Change{{Span: Span{10, 20}, Edits: "--revoke s1"}}}}
@@ -40,6 +43,31 @@ func TestEitherEndsRevocationExcusesOnlyASpareLinkThatIsNotDescribed(t *testing.
 	} {
 		if got := v.mayBeShunned(c.link, c.shown, c.step, 25); got != c.want {
 			t.Errorf("%s: excused is %v", name, got)
+		}
+	}
+}
+
+func TestALinkMayLapseOnlyTenSecondsAfterANewKeyThatAnEndCouldNotLearn(t *testing.T) {
+	const s = time.Second
+	served := []Report{{Switch: 1, At: 23 * s}, {Switch: 1, At: 28 * s}, {Switch: 2, At: 23 * s}, {Switch: 2, At: 28 * s}}
+	for name, c := range map[string]struct {
+		edits       string
+		receipts    []Report
+		step, until moment
+		want        bool
+	}{
+		"one end was not served":       {"--add keys/7/s1.pub", served[2:], 5 * s, 31 * s, true},
+		"both were served":             {"--add keys/7/s1.pub", served, 5 * s, 31 * s, false},
+		"the other end still waits":    {"--add keys/7/s1.pub", nil, 5 * s, 29 * s, false},
+		"they have shaken hands since": {"--add keys/7/s1.pub", nil, 22 * s, 31 * s, false},
+		"another switch has the key":   {"--add keys/7/s11.pub", nil, 5 * s, 31 * s, false},
+	} {
+		v := &verdict{Record: &Record{
+			Links: []Cable{{Ends: [2]int{1, 2}}}, Receipts: c.receipts,
+			Changes: []Change{{Span: Span{19 * s, 20 * s}, Edits: c.edits, Outcome: "certified"}},
+		}}
+		if got := v.mayHaveLapsed(0, c.step, c.until); got != c.want {
+			t.Errorf("%s: got %v", name, got)
 		}
 	}
 }

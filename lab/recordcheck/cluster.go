@@ -167,7 +167,7 @@ func (p *process) order(action, arg string, group ...string) {
 
 func found() {
 	get(0, os.MkdirAll("net", 0o700))
-	switches, links := "name,region,role\n", "a,a_port,b,b_port,cost\n"
+	switches, links := "name,region,role\n", "a,a_port,b,b_port,cost,capacity\n"
 	for i := range rec.LinksAt {
 		role := "edge"
 		if isFirewall(i) {
@@ -177,9 +177,13 @@ func found() {
 		}
 		switches += fmt.Sprintf("s%d,%s,%s\n", i, region(i), role)
 	}
+	room := ""
+	if *bandwidth {
+		room = fmt.Sprint(uint64(capacity))
+	}
 	for i, l := range rec.Links {
 		if !isSpare(i) {
-			links += fmt.Sprintf("s%d,p%d,s%d,p%d,%d\n", l.Ends[0], i, l.Ends[1], i, l.Floor)
+			links += fmt.Sprintf("s%d,p%d,s%d,p%d,%d,%s\n", l.Ends[0], i, l.Ends[1], i, l.Floor, room)
 		}
 	}
 	for name, text := range map[string]string{"switches": switches, "links": links, "policies": "from_region,to_region,via_role\nwest,east,firewall\n"} {

@@ -88,9 +88,13 @@ func (n *nemesis) aside() (what string, mends []func()) {
 	return what, mends
 }
 
+// reboot forgets what a machine keeps only while it runs.
+func (s *seat) reboot() {
+	get(0, errors.Join(os.RemoveAll("run/"+s.name), os.RemoveAll(s.data()+"/voucher")))
+}
+
 func (n *nemesis) strike(fault string, s *seat) (mend func()) {
 	ip := s.ip
-	reboot := func() { get(0, errors.Join(os.RemoveAll("run/"+s.name), os.RemoveAll(s.data()+"/voucher"))) }
 	if slices.Contains([]string{"wipe", "restore", "spoil", "damage", "rollback", "reimage"}, fault) {
 		defer s.noteAmnesia()
 	}
@@ -101,11 +105,7 @@ func (n *nemesis) strike(fault string, s *seat) (mend func()) {
 		s.end(syscall.SIGTERM)
 	case "vanish":
 		heal := cut(func(a, b netip.Addr) bool { return a == ip || b == ip })
-		if *lab && s.program == "" {
-			s.order("crash", "")
-		}
-		s.end(syscall.SIGKILL)
-		reboot()
+		cutPower(s)
 		return func() { heal(); s.start() }
 	case "wipe", "restore":
 		s.end(syscall.SIGKILL)
@@ -133,7 +133,7 @@ func (n *nemesis) strike(fault string, s *seat) (mend func()) {
 	case "rollback", "reimage":
 		s.end(syscall.SIGKILL)
 		if putBack(s.data()); fault == "reimage" {
-			reboot()
+			s.reboot()
 		}
 	case "replace":
 		s.end(syscall.SIGKILL)

@@ -19,10 +19,13 @@ type verdict struct {
 	breaches map[string][]string
 	answers  []*Read
 	// held says when anyone first had each version, and confirmed when one had it in a receipt or a fresh answer.
-	held, confirmed ladder[moment, uint64]
+	// stored leaves out the switches' receipts, which do not wait for the disks.
+	held, confirmed, stored ladder[moment, uint64]
 	// lost has the spans of versions that orders gave up.
 	lost  [][2]uint64
 	roots map[uint64][32]byte
+	// overloads lists what the cores were too few to judge.
+	overloads []string
 }
 
 func (v *verdict) expect(rule string, holds bool, format string, args ...any) {
@@ -61,17 +64,18 @@ func judge(r *Record) *verdict {
 		v.confirmed.add(r.At, r.Version)
 	}
 	for _, w := range r.Writes {
-		v.confirmed.add(w.Ended, w.Version)
+		v.stored.add(w.Ended, w.Version)
 	}
 	for _, c := range r.Changes {
 		v.held.add(c.Ended, c.Version)
 	}
 	for _, a := range v.answers {
 		if v.held.add(a.Ended, a.Version); v.vouched(a) {
-			v.confirmed.add(a.Ended, a.Version)
+			v.stored.add(a.Ended, a.Version)
 		}
 	}
-	v.held, v.confirmed = append(v.held, v.confirmed...).sorted(), v.confirmed.sorted()
+	v.confirmed = append(v.confirmed, v.stored.sorted()...).sorted()
+	v.held = append(v.held, v.confirmed...).sorted()
 	v.certificates()
 	v.agreement()
 	v.facts()
@@ -81,6 +85,7 @@ func judge(r *Record) *verdict {
 	v.watches()
 	v.writes()
 	v.packets()
+	v.ending()
 	v.statuses()
 	v.keepAlives()
 	v.thefts()
@@ -88,8 +93,11 @@ func judge(r *Record) *verdict {
 	v.shown()
 	v.times()
 	v.drains()
+	v.powerCuts()
+	v.latency()
+	v.past()
 	for _, w := range v.Walks {
-		escaped := w.Delivered && region(w.Path[0]) == "west" && region(w.Path[len(w.Path)-1]) == "east" && !slices.ContainsFunc(w.Filters, isFirewall)
+		escaped := w.Delivered && needsFirewall(w.Path[0], w.Path[len(w.Path)-1], w.ofLine()) && !slices.ContainsFunc(w.Filters, isFirewall)
 		v.expect("P108 rules never loop or miss the firewall", !w.Looped && !escaped, "%+v", w)
 	}
 	for _, text := range r.Blamed {

@@ -49,7 +49,7 @@ func (v *verdict) facts() {
 			first, taken := saved[object].by(a.Version), sort.Search(len(steps), func(i int) bool { return steps[i].At > existed })
 			recent := slices.ContainsFunc(steps[first:max(taken, first+1)], shows)
 			if !recent && value == 0 {
-				recent = v.mayBeDown(object, steps[first].At, existed) || v.mayBeErased(object, a) ||
+				recent = v.mayBeDown(object, steps[first].At, existed) || v.mayBeErased(object, a) || v.mayHaveLapsed(object, steps[first].At, existed) ||
 					taken > first+1 && v.mayBeShunned(object, a.Links[object], steps[first].At, existed)
 			}
 			happened := recent || slices.ContainsFunc(steps[:taken], shows)

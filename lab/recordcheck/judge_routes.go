@@ -16,9 +16,8 @@ func (s State) weight(i int) uint64 {
 	return uint64(s.Links[i].Cost)
 }
 
-func (r *Record) cheapest(s State, src, dst int, limits Limits) (least uint64, found bool) {
+func (r *Record) cheapest(s State, src, dst int, roles []string, limits Limits) (least uint64, found bool) {
 	type place struct{ sw, met int }
-	roles := s.roles(src, dst)
 	enter := func(sw, met int) place {
 		for met < len(roles) && s.Switches[sw].Role == roles[met] {
 			met++
@@ -49,7 +48,7 @@ func (v *verdict) routes() {
 	for _, a := range v.answers {
 		for _, r := range a.Routes {
 			if n := networks[a.Version]; n != nil && r.Src != r.Dst {
-				least, found := v.cheapest(n.State, r.Src, r.Dst, Limits{Switches: sw(r.Avoid)})
+				least, found := v.cheapest(n.State, r.Src, r.Dst, n.roles(r.Src, r.Dst), Limits{Switches: sw(r.Avoid)})
 				at, total, roles, sound := r.Src, uint64(0), n.roles(r.Src, r.Dst), true
 				for hop := 0; hop < len(r.Path); hop++ {
 					for len(roles) > 0 && n.Switches[at].Role == roles[0] {

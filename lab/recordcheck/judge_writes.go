@@ -82,7 +82,7 @@ func (v *verdict) writes() {
 					delete(next, key)
 				} else if o.Put != old {
 					o.Put.Revision = a.Number
-					if next[key] = o.Put; !strings.HasPrefix(o.Put.Prefix, "10.") {
+					if next[key] = o.Put; !strings.HasPrefix(o.Put.Prefix, "10.") && !v.sellsLines(app) {
 						right, sure = append(right, 5), true
 					}
 					c.puts = append(c.puts, o.Put)

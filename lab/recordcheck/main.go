@@ -2,6 +2,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -17,6 +18,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/cairn-sdn/cairn/client"
 )
 
 var (
@@ -36,7 +39,7 @@ var (
 	timed    = flag.Bool("timed", false, "an even load with no faults but the episodes', to judge promise 4")
 	distance = flag.Bool("distance", true, "sites are 10, 20 and 24 ms apart")
 	check    = flag.String("check", "", "only judge this record")
-	plant    = flag.Bool("plant", false, "with -check: show that each rule catches a planted fault")
+	plant    = flag.Bool("plant", false, "with -check, which may then list records with commas: show that each rule catches a planted fault")
 	failures = flag.Bool("failures", true, "list the failed reads")
 	ballast  = flag.Int("ballast", 0, "actions of 100 bytes in each flow, to bring on checkpoints")
 	asides   = flag.Bool("asides", true, "strike switches and mirrors too, and lose packets")
@@ -49,20 +52,24 @@ var (
 	tenants     = flag.Bool("tenants", true, "give some services ports and VLANs, and prefixes that overlap")
 	constraints = flag.Bool("constraints", true, "give some services constraints")
 	keepAlive   = flag.Duration("keepalive", 250*time.Millisecond, "between a link's keep-alives, or 0 for none")
+	withLines   = flag.Bool("lines", false, "make some services Ethernet lines")
+	bandwidth   = flag.Bool("bandwidth", false, "give links capacities, and most services bandwidths")
+	history     = flag.Bool("history", false, "in the end, ask the archives for services' histories and for the versions of times")
 
 	agentLog *os.File
 )
 
 func main() {
 	if flag.Parse(); *check != "" {
-		load := func() (r *Record) { get(0, gob.NewDecoder(get(os.Open(*check))).Decode(&r)); return r }
 		if *plant {
-			os.Exit(plantAll(load))
+			os.Exit(plantAll(strings.Split(*check, ",")))
 		}
-		os.Exit(judge(load()).print())
+		os.Exit(judge(load(*check)).print())
 	}
 	get(0, privateMounts())
-	rec.KeepAlive = *keepAlive
+	if rec.KeepAlive, rec.Lines = *keepAlive, *withLines; *timed {
+		rec.Rate = *rate
+	}
 	*bin, *out = get(filepath.Abs(*bin)), get(filepath.Abs(*out))
 	get(0, errors.Join(os.MkdirAll(*out+"/changes", 0o700), os.Chdir(*out)))
 	ctlLog, agentLog = get(os.Create("cairnctl.log")), get(os.Create("agents.log"))
@@ -71,6 +78,11 @@ func main() {
 	mu.Lock()
 	get(0, gob.NewEncoder(get(os.Create("record.gob"))).Encode(rec))
 	os.Exit(judge(rec).print())
+}
+
+func load(path string) (r *Record) {
+	get(0, gob.NewDecoder(bytes.NewReader(file(path))).Decode(&r))
+	return r
 }
 
 func run() {
@@ -193,8 +205,19 @@ func run() {
 			rec.Complete = rec.Complete || err == nil
 			return err
 		})
+		if *history {
+			await("the past", func() error { return r.readPast(whole, rng, network.Time) })
+		}
 	}
-	await("every service that has a route is carried", func() error { return carried(network, lists) })
+	await("every service that has a route is carried", func() error {
+		if *bandwidth {
+			fullest, _, err := n.desk.FullestLinks(whole, 1000, client.Linearizable())
+			if rec.Loads = loadsOf(fullest); err != nil {
+				return err
+			}
+		}
+		return carried(network, lists)
+	})
 	await("each status is what the rules do, and no rule outlives its service", func() error {
 		return agreed([]*Read{last(&Read{Kind: "services", App: apps[0].name}), last(&Read{Kind: "services", App: apps[1].name})})
 	})

@@ -89,7 +89,7 @@ func (n *nemesis) play(what string) {
 		lull.Store(true)
 		time.Sleep(3 * time.Second)
 	}
-	e := Episode{Span: Span{now(), never}, Mended: never}
+	e, busy := Episode{Span: Span{now(), never}, Mended: never}, busyShare()
 	var mends, memories []func()
 	side := ""
 	if !*timed && *asides && what != "oneway" && what != "archive" && !strings.HasPrefix(what, "sleep") && !strings.HasPrefix(what, "steal") { // Those need every switch heard, or the mirrors to themselves.
@@ -101,7 +101,10 @@ func (n *nemesis) play(what string) {
 	logf("%s", e.What)
 	defer func() { add(&rec.Episodes, e) }()
 	switch kind, twist, _ := strings.Cut(what, "/"); kind {
+	case "powercut":
+		n.powerCut(hold, twist == "recover")
 	case "none":
+		e.Tolerated = true
 		time.Sleep(hold)
 	case "steal":
 		n.steal(hold)
@@ -207,6 +210,7 @@ func (n *nemesis) play(what string) {
 		}
 	default:
 		down := 0
+		e.Tolerated = len(faults) <= spare()
 		for i, fault := range faults {
 			memories = append(memories, watchMemory(victims[i], fault))
 			if mends = append(mends, n.strike(fault, victims[i])); !strings.HasPrefix(fault, "lie=") && fault != "clock" && fault != "pardon" && fault != "move" && !slices.Contains([]string{"clientless", "partial", "flappy", "lossy", "laggy", "stutter", "full", "trip", "wipe-trip"}, fault) {
@@ -261,5 +265,5 @@ func (n *nemesis) play(what string) {
 	if since > e.Mended+4*time.Second || now() > since+2500*time.Millisecond {
 		logf("   all voted %.1f s after the mend; %.1f s later: %v", (since - e.Mended).Seconds(), (now() - since).Seconds(), waiting)
 	}
-	e.Ended = now()
+	e.Ended, e.Busy = now(), busy()
 }

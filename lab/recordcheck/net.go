@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,8 @@ var (
 	udpLoss, tcpLoss atomic.Int32 // in thousandths
 	lines            [4]chan packet
 	delays           = [4]time.Duration{0, 5 * time.Millisecond, 10 * time.Millisecond, 12 * time.Millisecond}
+	// powerless loses every packet, even one that is on its way.
+	powerless atomic.Bool
 )
 
 func cut(f filter) (heal func()) {
@@ -61,20 +64,27 @@ func cut(f filter) (heal func()) {
 	return func() { edit(false) }
 }
 
+func isCut(from, to netip.Addr) bool {
+	return slices.ContainsFunc(*filters.Load(), func(f *filter) bool { return (*f)(from, to) })
+}
+
 func startNet() {
 	filters.Store(new([]*filter))
 	for i := range lines {
 		lines[i] = make(chan packet, 1<<15)
-		go func() {
-			for p := range lines[i] {
-				time.Sleep(time.Until(p.due))
-				_, _ = p.to.tun.Write(p.b)
-			}
-		}()
+		go deliver(lines[i])
 	}
 	hub = &host{ip: netip.MustParseAddr("10.8.0.1")}
 	hub.open("ip route add local 10.8.0.0/16 dev lo")
 	go hub.route()
+}
+
+func deliver(line <-chan packet) {
+	for p := range line {
+		if time.Sleep(time.Until(p.due)); !powerless.Load() {
+			_, _ = p.to.tun.Write(p.b)
+		}
+	}
 }
 
 func (h *host) open(more string) {
@@ -117,12 +127,7 @@ func slowLine(from, to *host) chan packet {
 	if !ok {
 		line = make(chan packet, 1<<13)
 		slowLines.Store([2]*host{from, to}, line)
-		go func() {
-			for p := range line.(chan packet) {
-				time.Sleep(time.Until(p.due))
-				_, _ = p.to.tun.Write(p.b)
-			}
-		}()
+		go deliver(line.(chan packet))
 	}
 	return line.(chan packet)
 }
@@ -136,13 +141,12 @@ func siteOf(h *host, ip netip.Addr) int {
 
 func (h *host) route() {
 	buf := make([]byte, 65536)
-next:
 	for {
 		n, err := h.tun.Read(buf)
 		if err != nil {
 			return
 		}
-		if n < 20 || buf[0]>>4 != 4 {
+		if n < 20 || buf[0]>>4 != 4 || powerless.Load() {
 			continue
 		}
 		src, dst, to := netip.AddrFrom4([4]byte(buf[12:16])), netip.AddrFrom4([4]byte(buf[16:20])), hub
@@ -153,10 +157,8 @@ next:
 			}
 			to = found.(*host)
 		}
-		for _, f := range *filters.Load() {
-			if (*f)(src, dst) {
-				continue next
-			}
+		if isCut(src, dst) {
+			continue
 		}
 		loss := tcpLoss.Load()
 		if buf[9] == 17 {

@@ -11,8 +11,48 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// plantAll spoils a record in one way at a time, and wants the named rule to notice.
-func plantAll(load func() *Record) (status int) {
+// defect is a way to spoil a record, and the start of the name of the rule that must notice.
+type defect struct {
+	rule  string
+	spoil func(*Record)
+}
+
+// plantAll wants each defect noticed in one of the records, and each rule that judged any of them to notice some defect.
+func plantAll(paths []string) (status int) {
+	bases, idle := map[string]*verdict{}, map[string]bool{}
+	for _, path := range paths {
+		bases[path] = judge(load(path))
+		for rule := range bases[path].checks {
+			idle[rule] = !strings.HasSuffix(rule, "(counted, not judged)")
+		}
+	}
+	for _, d := range defects() {
+		outcome := "NOT PLANTED, as no record has such an event"
+		if !slices.ContainsFunc(paths, func(path string) (caught bool) {
+			if r := load(path); planted(d.spoil, r) {
+				outcome = "MISSED"
+				for rule, breaches := range judge(r).breaches {
+					if strings.HasPrefix(rule, d.rule) && len(breaches) > len(bases[path].breaches[rule]) {
+						caught, idle[rule], outcome = true, false, "caught"
+					}
+				}
+			}
+			return caught
+		}) {
+			status = 1
+		}
+		fmt.Printf("%-14s %s\n", d.rule, outcome)
+	}
+	for _, rule := range slices.Sorted(maps.Keys(idle)) {
+		if idle[rule] {
+			fmt.Println("NOTHING CAUGHT BY", rule)
+			status = 1
+		}
+	}
+	return status
+}
+
+func defects() []defect {
 	read := func(r *Record, is func(*Read) bool) *Read {
 		half := r.Reads[len(r.Reads)/2:]
 		return half[slices.IndexFunc(half, func(a *Read) bool { return a.Err == "" && is(a) })]
@@ -59,11 +99,20 @@ func plantAll(load func() *Record) (status int) {
 	tenant := func(r *Record) *Walk {
 		return &r.Walks[slices.IndexFunc(r.Walks, func(w Walk) bool { return w.Out.Port != "" })]
 	}
-	base := judge(load())
-	for _, p := range []struct {
-		rule  string
-		spoil func(*Record)
-	}{
+	// carrying returns a direction of a service that crossed a link in the end.
+	carrying := func(r *Record, is func(Carried) bool) *Carried {
+		return &r.Carried[slices.IndexFunc(r.Carried, func(c Carried) bool { return c.Walk.Delivered && len(c.Walk.Path) > 1 && is(c) })]
+	}
+	policed := func(c Carried) bool { return c.Walk.Rate > 0 && !isSpare(c.Walk.Used[0][0]) }
+	line := func(r *Record) *Walk {
+		return &r.Walks[slices.IndexFunc(r.Walks, func(w Walk) bool { return w.Delivered && w.ofLine() })]
+	}
+	turn := func(r *Record, edit func(*Turn)) {
+		for i := range r.Chronicles[0].Changes {
+			edit(&r.Chronicles[0].Changes[i])
+		}
+	}
+	return []defect{
 		{"P1 P49", func(r *Record) { network(r).Root[0]++ }},
 		{"P1 one", func(r *Record) { c := slices.Clone(r.Certs[9]); c[200]++; r.Certs = append(r.Certs, c) }},
 		{"P3 P11", func(r *Record) {
@@ -222,22 +271,67 @@ func plantAll(load func() *Record) (status int) {
 				a.Drains = nil
 			}
 		}},
-		{"P35", func(r *Record) { r.Remnants[0].Version -= 20 }},
-	} {
-		r, caught := load(), false
-		if !planted(p.spoil, r) {
-			fmt.Printf("%-9s not planted: the record lacks such an event\n", p.rule)
-			status = 1
-			continue
-		}
-		for rule, breaches := range judge(r).breaches {
-			caught = caught || strings.HasPrefix(rule, p.rule) && len(breaches) > len(base.breaches[rule])
-		}
-		if fmt.Printf("%-9s caught: %v\n", p.rule, caught); !caught {
-			status = 1
-		}
+		{"P35 P51", func(r *Record) { r.Remnants[0].Version -= 20 }},
+		{"P35 P45", func(r *Record) { r.Remnants[0].Later = r.Remnants[0].Receipt - 1 }},
+		{"P3 P34 after", func(r *Record) {
+			p := &r.PowerCuts[slices.IndexFunc(r.PowerCuts, func(p PowerCut) bool { return !p.Recovered })]
+			p.First = p.Receipt - 1
+		}},
+		{"P182", func(r *Record) { // The order keeps less than a receipt names.
+			lost := judge(r).lost[0]
+			r.Receipts = append(r.Receipts, Report{At: never, Version: lost[0] + 1})
+		}},
+		{"P39 P48", func(r *Record) { r.Alarms = append(r.Alarms, "c1 ended") }},
+		{"P40", func(r *Record) { r.Stuck = append(r.Stuck, "all vote") }},
+		{"P4 99", func(r *Record) { // One update in 90 is just late.
+			for i := 0; i < len(r.Updates) && r.Rate > 0; i += 90 {
+				r.Updates[i].Certified = r.Updates[i].Issued + promised + 1
+			}
+			for i := range r.Episodes {
+				r.Episodes[i].Busy = 0
+			}
+		}},
+		{"P109", func(r *Record) { // A service that needs no room is left down.
+			carrying(r, func(c Carried) bool { return c.Bandwidth == 0 && c.Limits.Partner == "" }).Walk.Delivered = false
+		}},
+		{"P109", func(r *Record) { // One is left waiting though there is room.
+			carrying(r, func(c Carried) bool { return c.Bandwidth > 0 && c.Bandwidth < capacity/100 }).Walk.Delivered = false
+		}},
+		{"P109", func(r *Record) {
+			carrying(r, func(c Carried) bool { return len(c.Walk.Filters) > 0 }).Walk.Filters = nil
+		}},
+		{"P108", func(r *Record) { // A line's way back misses the firewall.
+			w := line(r)
+			w.Path, w.Filters = []int{1, 0}, nil
+		}},
+		{"P129", func(r *Record) { line(r).Out.VLAN ^= 2 }},
+		{"P141", func(r *Record) { // A line is applied beside one that has its whole port.
+			slices.SortFunc(r.Archived, func(a, b Archived) int { return cmp.Compare(a.Number, b.Number) })
+			a := &r.Archived[slices.IndexFunc(r.Archived, func(a Archived) bool { return a.Result == 1 && a.Ops[0].Put.isLine() })]
+			other := Op{Name: "other", Put: a.Ops[0].Put, Cond: -1}
+			other.Put.In.VLAN, other.Put.Out.Port = wholePort, "t9"
+			a.Ops = slices.Insert(a.Ops, 1, other)
+		}},
+		{"P138", func(r *Record) { // A grant with prefixes allows a line.
+			r.Archived[slices.IndexFunc(r.Archived, func(a Archived) bool { return a.Result == 5 && a.Ops[0].Put.isLine() })].Result = 1
+		}},
+		{"P231", func(r *Record) { slices.Reverse(carrying(r, func(c Carried) bool { return c.Back }).Walk.Path) }},
+		{"P232", func(r *Record) {
+			for i := range r.Walks {
+				r.Walks[i].Rate = 0
+			}
+		}},
+		{"P233", func(r *Record) { carrying(r, policed).Walk.Rate = capacity + 1 }},
+		{"P234", func(r *Record) { r.Loads[0].Reserved-- }},
+		{"P234", func(r *Record) { r.Loads = r.Loads[1:] }},
+		{"P235", func(r *Record) { turn(r, func(t *Turn) { t.State = strings.Replace(t.State, "absent", "down", 1) }) }},
+		{"P235", func(r *Record) { turn(r, func(t *Turn) { t.Length-- }) }},
+		{"P236", func(r *Record) {
+			for i := range r.Datings {
+				r.Datings[i].Version--
+			}
+		}},
 	}
-	return status
 }
 
 func planted(spoil func(*Record), r *Record) (done bool) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const readerKeys = 5
@@ -196,7 +197,11 @@ func (r *reader) answer(ctx context.Context, rng *rand.Rand, q *Read, options []
 	q.Standings = map[string]Standing{}
 	for _, s := range list {
 		q.Standings[q.App+"/"+s.Name] = standingOf(s)
-		q.Services[q.App+"/"+s.Name] = Service{s.Prefix, s.From, s.To, s.Revision, Tenant{Port: s.FromPort, VLAN: s.FromVlan}, Tenant{Port: s.ToPort, VLAN: s.ToVlan}, limitsOf(s.Constraints)}
+		listed := serviceOf(&pb.ServiceSpec{
+			Prefix: s.Prefix, From: &pb.ServiceEnd{Switch: s.From, Port: s.FromPort, Vlan: s.FromVlan}, To: &pb.ServiceEnd{Switch: s.To, Port: s.ToPort, Vlan: s.ToVlan}, Constraints: s.Constraints,
+		}, s.Revision)
+		listed.Bandwidth = s.Bandwidth
+		q.Services[q.App+"/"+s.Name] = listed
 	}
 	return asOf, err
 }

@@ -62,6 +62,16 @@ type Record struct {
 	Amnesias []Amnesia
 	Drains   []Drain
 	Waits    []Wait
+	// Rate is that of an even load, or 0.
+	Rate int
+	// Lines says that the first application's grant names no prefix, and so allows Ethernet lines.
+	Lines bool
+	// Ending is the last network, and Loads what its links have reserved.
+	Ending     State
+	Loads      []Load
+	PowerCuts  []PowerCut
+	Chronicles []Chronicle
+	Datings    []Dating
 }
 
 var (
@@ -114,6 +124,7 @@ type Service struct {
 	Revision         uint64
 	In, Out          Tenant
 	Limits           Limits
+	Bandwidth        uint64
 }
 type Write struct {
 	Span
@@ -225,11 +236,15 @@ type Walk struct {
 	Used  [][]int
 	Start entries.Start
 	Out   Tenant
+	Rate  uint64
 }
 type Episode struct {
 	Span
 	Mended moment
 	What   string
+	// Tolerated says that its faults left a quorum of controllers alone. Busy is the share of it in which the cores were.
+	Tolerated bool
+	Busy      float64
 }
 type Sample struct {
 	At                      moment

@@ -41,7 +41,7 @@ func (d *device) Install(set, remove []*pb.Flow) {
 
 func follow(from entries.Start) Walk {
 	j := tables.Follow(from)
-	w := Walk{At: now(), Start: from, Path: j.Path, Filters: j.Filters, Delivered: j.Delivered, Looped: j.Looped, Out: j.Out}
+	w := Walk{At: now(), Start: from, Path: j.Path, Filters: j.Filters, Delivered: j.Delivered, Looped: j.Looped, Out: j.Out, Rate: j.Rate}
 	for _, hop := range j.Hops {
 		w.Links, w.Used = append(w.Links, numbers(hop.Ports)...), append(w.Used, numbers(hop.Used))
 	}

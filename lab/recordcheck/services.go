@@ -8,6 +8,7 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/lab/kit/entries"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -18,15 +19,23 @@ type Tenant = entries.Circuit
 // applications covers their services' prefixes, and none of the operators'.
 var applications = netip.MustParsePrefix("10.0.0.0/8")
 
+// ofApplication takes no prefix for a line's, since the operators have none.
+func ofApplication(prefix netip.Prefix) bool {
+	return !prefix.IsValid() || applications.Overlaps(prefix)
+}
+
+func (w Walk) ofLine() bool { return w.Start.Port != "" && !w.Start.Prefix.IsValid() }
+
 // Limits is a service's constraints. Its lists are sorted, and joined by ";".
 type Limits struct {
 	Switches, Links, Partner string
 	MaxCost                  uint64
 }
 
-// Carried is what a service's rules did once all was calm.
+// Carried is what the rules of a service, or of one direction of a line, did once all was calm.
 type Carried struct {
 	Name string
+	Back bool
 	Service
 	Walk Walk
 	Cost uint64
@@ -36,7 +45,14 @@ func serviceOf(s *pb.ServiceSpec, revision uint64) Service {
 	if s == nil {
 		return Service{}
 	}
-	return Service{s.Prefix, s.From.Switch, s.To.Switch, revision, Tenant{Port: s.From.Port, VLAN: s.From.Vlan}, Tenant{Port: s.To.Port, VLAN: s.To.Vlan}, limitsOf(s.Constraints)}
+	prefix, rate, _ := strings.Cut(s.Prefix, " ")
+	tenant := func(end *pb.ServiceEnd) Tenant {
+		if prefix == client.EthernetLine && end.Vlan == 0 {
+			return Tenant{Port: end.Port, VLAN: wholePort}
+		}
+		return Tenant{Port: end.Port, VLAN: end.Vlan}
+	}
+	return Service{prefix, s.From.Switch, s.To.Switch, revision, tenant(s.From), tenant(s.To), limitsOf(s.Constraints), bitsOf(rate)}
 }
 
 func limitsOf(c *pb.ServiceConstraints) Limits {
@@ -77,23 +93,28 @@ func adorn(rng *rand.Rand, s *pb.ServiceSpec) {
 // twin makes a put half of a diverse pair, and returns the other half.
 func twin(s *pb.ServiceSpec, name, prefix string) *pb.Operation {
 	s.Constraints = &pb.ServiceConstraints{DiverseFrom: name}
-	return &pb.Operation{Put: &pb.ServiceSpec{Name: name, Prefix: prefix, From: s.From, To: s.To, Constraints: &pb.ServiceConstraints{DiverseFrom: s.Name}}}
+	other := &pb.ServiceSpec{Name: name, Prefix: prefix, From: s.From, To: s.To, Constraints: &pb.ServiceConstraints{DiverseFrom: s.Name}}
+	if s.Prefix == client.EthernetLine {
+		other.Prefix, other.From, other.To = s.Prefix, &pb.ServiceEnd{Switch: s.From.Switch, Port: name}, &pb.ServiceEnd{Switch: s.To.Switch, Port: name}
+	}
+	return &pb.Operation{Put: other}
 }
 
 func (s Service) start() entries.Start {
-	return entries.Start{Switch: number(s.From), Circuit: s.In, Prefix: netip.MustParsePrefix(s.Prefix)}
+	prefix, _ := netip.ParsePrefix(s.Prefix) // A line has none.
+	return entries.Start{Switch: number(s.From), Circuit: s.In, Prefix: prefix}
 }
 
 // clashes says whether two services cannot both be in the view.
 func (s Service) clashes(o Service, oneOwner bool) bool {
-	if oneOwner {
+	if oneOwner && !s.isLine() && !o.isLine() {
 		return s.From == o.From && s.In == o.In && s.Prefix == o.Prefix
 	}
 	meet := func(at string, t Tenant) bool {
-		return t.Port != "" && (at == o.From && t == o.In || at == o.To && t == o.Out)
+		return at == o.From && overlaps(t, o.In) || at == o.To && overlaps(t, o.Out)
 	}
 	return meet(s.From, s.In) || meet(s.To, s.Out) ||
-		s.From == o.From && (s.In == o.In || s.In.Port == "" || o.In.Port == "") && netip.MustParsePrefix(s.Prefix).Overlaps(netip.MustParsePrefix(o.Prefix))
+		s.From == o.From && (s.In == o.In || s.In.Port == "" || o.In.Port == "") && s.start().Prefix.Overlaps(o.start().Prefix)
 }
 
 // ledger has an application's services after each write that was applied.
@@ -146,25 +167,35 @@ func (v *verdict) packets() {
 	for _, w := range v.Writes {
 		for _, o := range w.Ops {
 			if !o.Remove && (w.Result == 1 || w.Outcome == "unconfirmed") {
-				puts[o.Put.start()] = append(puts[o.Put.start()], rung[moment, Service]{w.Began, o.Put})
+				for _, d := range o.Put.directions() {
+					puts[d.start()] = append(puts[d.start()], rung[moment, Service]{w.Began, d})
+				}
 			}
 		}
 	}
 	for _, w := range v.Walks {
-		if !w.Delivered || !applications.Overlaps(w.Start.Prefix) {
+		if !w.Delivered || !ofApplication(w.Start.Prefix) {
 			continue
 		}
-		arrived, allowed := false, false
+		arrived, allowed, policed := false, false, false
 		for _, put := range puts[w.Start] {
+			policed = policed || put.key <= w.At && put.value.Bandwidth == w.Rate // An old path may have the policer of a new one.
 			if s := put.value; put.key <= w.At && number(s.To) == w.Path[len(w.Path)-1] && s.Out == w.Out {
 				arrived, allowed = true, allowed || s.Limits.allow(w)
 			}
 		}
 		v.expect("P129 a packet leaves by its own service's switch, port and VLAN", arrived, "%+v", w)
 		v.expect("P132 a path keeps to its constraints", allowed || !arrived, "%+v", w)
+		v.expect("P232 an ingress has its service's policer", policed || !arrived, "%+v", w)
 	}
+}
+
+// ending judges the rules once all was calm.
+func (v *verdict) ending() {
+	v.lines()
+	v.bandwidths()
 	for _, c := range v.Carried {
-		if !c.Walk.Delivered {
+		if v.due(c); !c.Walk.Delivered {
 			continue
 		}
 		v.expect("P132 a path keeps to its constraints", c.Limits.allow(c.Walk) && (c.Limits.MaxCost == 0 || c.Cost <= c.Limits.MaxCost), "in the end %+v", c)
@@ -198,40 +229,49 @@ func hasHalfAPair(services map[string]Service) bool {
 }
 
 // carried follows a packet of each service, and records that. It fails while the rules differ from what the network calls for.
-func carried(network *Read, lists []*Read) (err error) {
+func carried(network *Read, lists []*Read) error {
 	mu.Lock()
 	defer mu.Unlock()
-	rec.Carried = nil
+	rec.Ending, rec.Carried = network.State, nil
 	for _, list := range lists {
-		for name, s := range list.Services {
-			from, to := number(s.From), number(s.To)
-			c := Carried{Name: name, Service: s, Walk: follow(s.start())}
-			for _, used := range c.Walk.Used {
-				var dearest uint64
-				for _, i := range used {
-					dearest = max(dearest, uint64(network.Links[i].Cost))
+		for name, both := range list.Services {
+			for i, s := range both.directions() {
+				c := Carried{Name: name, Back: i > 0, Service: s, Walk: follow(s.start())}
+				for _, used := range c.Walk.Used {
+					var dearest uint64
+					for _, i := range used {
+						dearest = max(dearest, uint64(network.Links[i].Cost))
+					}
+					c.Cost += dearest
 				}
-				c.Cost += dearest
-			}
-			rec.Carried = append(rec.Carried, c)
-			w, roles := c.Walk, network.roles(from, to)
-			for _, at := range w.Filters {
-				for len(roles) > 0 && network.Switches[at].Role == roles[0] {
-					roles = roles[1:]
-				}
-			}
-			least, found := rec.cheapest(network.State, from, to, s.Limits)
-			if found = found && (s.Limits.MaxCost == 0 || least <= s.Limits.MaxCost); s.Limits.Partner != "" && !w.Delivered {
-				continue // There may be no pair of paths.
-			}
-			if found != w.Delivered || found && (w.Path[len(w.Path)-1] != to || w.Out != s.Out || len(roles) > 0) {
-				err = fmt.Errorf("the rules of %s, which is %+v under %v, give %+v; a route exists: %v, at the cost %d", name, s, network.roles(from, to), w, found, least)
+				rec.Carried = append(rec.Carried, c)
 			}
 		}
 	}
-	v := &verdict{Record: &Record{Carried: rec.Carried}, checks: map[string]int{}, breaches: map[string][]string{}}
-	if v.packets(); len(v.breaches) > 0 {
+	v := &verdict{Record: rec, checks: map[string]int{}, breaches: map[string][]string{}}
+	if v.ending(); len(v.breaches) > 0 {
 		return fmt.Errorf("%v", v.breaches)
 	}
-	return err
+	return nil
+}
+
+// due wants a service carried as it asks, unless it has no route with room.
+func (v *verdict) due(c Carried) {
+	network, w, to := v.Ending, c.Walk, number(c.To)
+	roles, possible := network.waypoints(c.Service)
+	routed := func(s State) bool {
+		least, found := v.cheapest(s, number(c.From), to, roles, c.Limits)
+		return possible && found && (c.Limits.MaxCost == 0 || least <= c.Limits.MaxCost)
+	}
+	// There may be no pair of paths, and no room for more than a former bandwidth.
+	must := c.Limits.Partner == "" && routed(v.roomy(network, c, len(roles)))
+	left := roles
+	for _, at := range w.Filters {
+		for len(left) > 0 && network.Switches[at].Role == left[0] {
+			left = left[1:]
+		}
+	}
+	sound := routed(network) && w.Path[len(w.Path)-1] == to && w.Out == c.Out && len(left) == 0 && (w.Rate == c.Bandwidth || !must && w.Rate < c.Bandwidth)
+	v.expect("P109 P111 in the end just the services that have a route with room are carried", w.Delivered && sound || !w.Delivered && !must,
+		"the rules of %s, which is %+v under %v, give %+v; it has a route: %v, and with room: %v", c.Name, c.Service, roles, w, routed(network), must)
 }

@@ -62,13 +62,15 @@ func (v *verdict) statuses() {
 	}
 	// served says whether the tables served a service at some time of a span.
 	served := func(s Service, during Span) bool {
-		all := walks[s.start()]
-		for i, w := range all {
-			if w.At <= during.Ended && (i == len(all)-1 || all[i+1].At >= during.Began) && w.serves(s) {
-				return true
+		return !slices.ContainsFunc(s.directions(), func(s Service) bool {
+			all := walks[s.start()]
+			for i, w := range all {
+				if w.At <= during.Ended && (i == len(all)-1 || all[i+1].At >= during.Began) && w.serves(s) {
+					return false
+				}
 			}
-		}
-		return false
+			return true
+		})
 	}
 	for _, w := range v.Waits {
 		v.expect("P118 a wait ends only once the switches have the write's rules", served(w.Put, w.Span), "%+v", w)
@@ -87,7 +89,7 @@ func (v *verdict) statuses() {
 			v.expect("P118 a version has one status", reflect.DeepEqual(first[at], is), "%v has %s as %+v, and another as %+v", a, name, is, first[at])
 			if is.carries() && is.InForce {
 				lawful := len(is.Path) > 0 && is.Path[0] == number(s.From) && is.Path[len(is.Path)-1] == number(s.To) && !slices.ContainsFunc(is.Path, s.Limits.barsSwitch) &&
-					(region(is.Path[0]) != "west" || region(number(s.To)) != "east" || slices.ContainsFunc(is.Path, isFirewall))
+					(!needsFirewall(is.Path[0], number(s.To), s.isLine()) || slices.ContainsFunc(is.Path, isFirewall))
 				v.expect("P118 a service that is said to carry has a lawful path, and has had its rules", lawful && served(s, Span{0, a.Ended}), "%v has %s, %+v, as %+v", a, name, s, is)
 			}
 		}
@@ -102,9 +104,11 @@ func agreed(lists []*Read) error {
 	starts, prefixes := map[entries.Start]bool{}, map[netip.Prefix]bool{}
 	for _, list := range lists {
 		for name, s := range list.Services {
-			starts[s.start()], prefixes[s.start().Prefix] = true, true
+			for _, d := range s.directions() {
+				starts[d.start()], prefixes[d.start().Prefix] = true, true
+			}
 			w, is := follow(s.start()), list.Standings[name]
-			carries := w.Delivered && s.Out.Port == "" // No put has a to_mac, without which a tenant's port counts as down.
+			carries := w.Delivered && (s.Out.Port == "" || s.isLine()) // No put has a to_mac, without which a tenant's port counts as down.
 			if is.State == "breach" || is.InForce != w.Delivered || is.carries() != carries || w.Delivered && !slices.Equal(is.Path, w.Path) {
 				wrong = append(wrong, fmt.Errorf("%s, %+v, is said to be %+v, and its rules give %+v", name, s, is, w))
 			}
@@ -115,7 +119,7 @@ func agreed(lists []*Read) error {
 			e, _ := segment.EntryOf(f)
 			item, _ := e.Item()
 			r, isRule := item.(segment.Rule)
-			if !isRule || !applications.Overlaps(r.Payload.Prefix) {
+			if !isRule || !ofApplication(r.Payload.Prefix) {
 				continue
 			}
 			from := entries.Start{Switch: d.id, Circuit: Tenant{Port: r.Chain.From.Port, VLAN: uint32(r.Chain.From.VLAN)}, Prefix: r.Payload.Prefix}

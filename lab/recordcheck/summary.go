@@ -119,6 +119,10 @@ func (v *verdict) print() (status int) {
 		fmt.Println("NOT JUDGED whether all get going again in time, as the cores were saturated:", text)
 		status = notJudged
 	}
+	for _, text := range v.overloads {
+		fmt.Println("NOT JUDGED for latency:", text)
+		status = notJudged
+	}
 	for _, rule := range slices.Sorted(maps.Keys(v.checks)) {
 		fmt.Printf("RULE %9d checks, %5d broken: %s\n", v.checks[rule], len(v.breaches[rule]), rule)
 		for _, text := range v.breaches[rule][:min(3, len(v.breaches[rule]))] {

@@ -22,8 +22,13 @@ type app struct {
 var apps = []*app{{name: "shop", quota: 30, holders: 2}, {name: "bank", quota: 14, holders: 1}}
 
 func (a *app) terms(quota int) string {
-	return fmt.Sprintf("%s,anywhere,hand-over,prefix=10.0.0.0/8,services=%d", a.name, quota)
+	if rec.sellsLines(a) {
+		return fmt.Sprintf("%s,anywhere,hand-over,services=%d", a.name, quota)
+	}
+	return fmt.Sprintf("%s,anywhere,hand-over,prefix=%v,services=%d", a.name, applications, quota)
 }
+
+func (r *Record) sellsLines(a *app) bool { return r.Lines && a == apps[0] }
 
 func fromWire(operations []*pb.Operation) (ops []Op) {
 	for _, o := range operations {
@@ -62,13 +67,20 @@ func (a *app) write(ctx context.Context, r *reader, rng *rand.Rand) {
 				n := rng.IntN(2 * a.quota)
 				end := func() *pb.ServiceEnd { return &pb.ServiceEnd{Switch: sw(rng.IntN(len(rec.LinksAt)))} }
 				o := &pb.Operation{Put: &pb.ServiceSpec{Name: fmt.Sprint("n", n), Prefix: fmt.Sprintf("10.%d.%d.0/24", a.holders, n), From: end(), To: end()}}
-				adorn(rng, o.Put)
+				if adorn(rng, o.Put); *withLines && rng.IntN(3) == 0 && (rec.sellsLines(a) || rng.IntN(10) == 0) {
+					makeLine(rng, o.Put)
+				}
 				if luck := rng.IntN(100); luck < 45 {
 					o = &pb.Operation{Remove: o.Put.Name}
-				} else if luck < 47 {
+				} else if luck < 47 && !rec.sellsLines(a) {
 					o.Put.Prefix = "198.51.100.0/24"
 				} else if luck < 55 && *constraints {
 					operations = append(operations, twin(o.Put, fmt.Sprint("n", n^1), fmt.Sprintf("10.%d.%d.0/24", a.holders, n^1)))
+				}
+				if *bandwidth && o.Put != nil {
+					if rate := drawBandwidth(rng); rate > 0 {
+						o.Put.Prefix = client.WithBandwidth(o.Put.Prefix, rate)
+					}
 				}
 				if revision := believed[fmt.Sprint("n", n)]; rng.IntN(4) == 0 {
 					o.IfRevision = &revision

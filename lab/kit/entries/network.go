@@ -47,6 +47,8 @@ type Journey struct {
 	// Out is where it leaves the last switch, if it is Delivered.
 	Out               Circuit
 	Delivered, Looped bool
+	// Rate is that of the policer at its ingress, or 0.
+	Rate uint64
 }
 
 func circuit(c segment.Circuit) Circuit { return Circuit{c.Port, uint32(c.VLAN)} }
@@ -96,6 +98,9 @@ func (n *Network) Follow(from Start) Journey {
 		r, taken := n.Switches[at.sw].item(at.key).(segment.Rule)
 		if !taken {
 			return j
+		}
+		if r.Ingress != nil {
+			j.Rate = r.Rate
 		}
 		if r.Filter != nil {
 			j.Filters = append(j.Filters, at.sw)
