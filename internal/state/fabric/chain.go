@@ -115,8 +115,8 @@ func (t *Terms) Judge(c *Chain) lawful.Breach {
 		if sw == nil || sw.Revoked {
 			return lawful.Evades
 		}
-		if len(due) > 0 && stop.Filter && sw.Role == due[0] {
-			due = due[1:]
+		if stop.Filter {
+			due = lawful.Past(due, sw.Role)
 		}
 	}
 	if c.End() != t.Service.To && !t.mayStillEndAt(c.End()) {

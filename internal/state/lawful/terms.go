@@ -149,13 +149,19 @@ func linePolicy(p *plan.Plan, s *plan.Service) (via plan.Role, opposite, agree b
 	return via, opposite, meets(via.List(), other)
 }
 
+// Past returns the roles that are still due once a path has passed a waypoint. Only the first that is due counts, so they are met in their order.
+func Past(due []plan.Role, waypoint plan.Role) []plan.Role {
+	if len(due) > 0 && due[0] == waypoint {
+		return due[1:]
+	}
+	return due
+}
+
 // meets reports whether some roles include a policy's, in its order.
 func meets(roles []plan.Role, via plan.Role) bool {
 	due := via.List()
 	for _, role := range roles {
-		if len(due) > 0 && role == due[0] {
-			due = due[1:]
-		}
+		due = Past(due, role)
 	}
 	return len(due) == 0
 }

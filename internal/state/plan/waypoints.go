@@ -16,6 +16,3 @@ func DecodePolicy(value []byte) (Policy, error) {
 	err := wire.UnmarshalVT(value)
 	return parsePolicy(&wire), err
 }
-
-// HadServices is [Plan.HadServices].
-func (h *Head) HadServices() bool { return h.servicesEver() > 0 }

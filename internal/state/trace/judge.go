@@ -34,7 +34,7 @@ const (
 // Judge holds ways against a plan.
 type Judge struct {
 	plan     *plan.Plan
-	policies map[[2]string]plan.Role
+	policies map[[2]string][]plan.Role
 	// services has those that start at each switch, and entrances those at each port and VLAN, the longest prefix first.
 	services  map[ident.Switch][]plan.Service
 	entrances map[entrance][]*plan.Service
@@ -47,9 +47,9 @@ type entrance struct {
 
 // NewJudge returns the judge for a plan, and the applications' services of its version.
 func NewJudge(p *plan.Plan, others ...plan.Service) *Judge {
-	j := &Judge{p, map[[2]string]plan.Role{}, map[ident.Switch][]plan.Service{}, map[entrance][]*plan.Service{}}
+	j := &Judge{p, map[[2]string][]plan.Role{}, map[ident.Switch][]plan.Service{}, map[entrance][]*plan.Service{}}
 	for _, policy := range p.Policies() {
-		j.policies[[2]string{policy.FromRegion, policy.ToRegion}] = policy.Via
+		j.policies[[2]string{policy.FromRegion, policy.ToRegion}] = policy.Via.List()
 	}
 	longestFirst := func(a, b plan.Service) int { return b.Prefix.Bits() - a.Prefix.Bits() }
 	for _, s := range slices.SortedStableFunc(slices.Values(slices.Concat(p.Services(), others)), longestFirst) {
@@ -187,16 +187,16 @@ func (j *Judge) MayMiss(s plan.Service, w Way) bool {
 }
 
 func (j *Judge) misses(w Way, from, to ident.Switch) bool {
-	via, passed := j.policies[[2]string{j.plan.Switch(from).Region, j.plan.Switch(to).Region}], 0
-	for i := 0; i < len(w.Steps) && passed < via.Len(); i++ {
+	due := j.policies[[2]string{j.plan.Switch(from).Region, j.plan.Switch(to).Region}]
+	for i := 0; i < len(w.Steps) && len(due) > 0; i++ {
 		if !w.inspects(i) {
 			continue
 		}
-		if sw := j.plan.Switch(j.id(w.Steps[i].Switch)); sw.Role == via.At(passed) && !sw.Revoked {
-			passed++
+		if sw := j.plan.Switch(j.id(w.Steps[i].Switch)); !sw.Revoked {
+			due = lawful.Past(due, sw.Role)
 		}
 	}
-	return passed < via.Len()
+	return len(due) > 0
 }
 
 // inspects reports whether a step lets its switch decide on the packet. For a service only the waypoint does, and for any other packet the operator's flows.
