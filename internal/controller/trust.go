@@ -28,7 +28,7 @@ func (c *controller) keepTrust(ctx context.Context) error {
 			continue
 		}
 		if err := config.SaveTrust(c.config.Trust, lineage); err != nil {
-			c.log.Error("cannot save the new roster in the trust file", "error", err)
+			c.log.Error("cannot save the new membership in the trust file", "error", err)
 			retry = time.After(saveAgain)
 		}
 	}

@@ -134,7 +134,7 @@ func (m *Mirror) saveArchivedTrust() error {
 		return nil
 	}
 	if err := config.SaveTrust(m.archivedTrust(), r.newest); err != nil {
-		return fmt.Errorf("cannot save the roster: %w", err)
+		return fmt.Errorf("cannot save the membership: %w", err)
 	}
 	return nil
 }

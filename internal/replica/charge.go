@@ -150,7 +150,7 @@ func (c *charges) retry() {
 func (c *charges) rivals(a, b *pb.Block) {
 	c.prove(accuse.DoubleProposal(a, b))
 	if h, err := cert.ParseHeader(a.Header); err == nil && h.Proposer != c.self.ID {
-		c.peers.offence(h.Proposer, fmt.Errorf("it signed two rival cuts in term %d", h.Term))
+		c.peers.offence(h.Proposer, fmt.Errorf("it signed two rival proposals in term %d", h.Term))
 	}
 }
 

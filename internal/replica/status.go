@@ -30,7 +30,7 @@ func (r *Replica) phase() (Phase, string) {
 	}
 	switch {
 	case !r.member():
-		return Outside, fmt.Sprintf("the roster of epoch %d does not list it", r.roster().Epoch)
+		return Outside, fmt.Sprintf("it is no member of epoch %d", r.roster().Epoch)
 	case r.halted():
 		return Halted, r.halt.why
 	case r.witnesses.departed():

@@ -55,7 +55,7 @@ func (s *Salvage) preferReceipted(sources []snapshot.Snapshot, locks []lock, top
 func (s *Salvage) account(sources []snapshot.Snapshot, locks []lock, receipts []desk.Receipt) {
 	kept := s.Source.Head
 	if i := slices.IndexFunc(locks, func(l lock) bool { return l.certificate != nil && l.final() && l.Version() > kept.Header.Version() }); i >= 0 && len(s.Doubts) == 0 {
-		s.Doubts = append(s.Doubts, fmt.Sprintf("version %d is certified, and the highest lock leads only to version %d", locks[i].Version(), kept.Header.Version()))
+		s.Doubts = append(s.Doubts, fmt.Sprintf("version %d is certified, and the highest prepare certificate leads only to version %d", locks[i].Version(), kept.Header.Version()))
 	}
 	for _, source := range sources {
 		if v := s.Lineage.Judge(source.Memory.GetFork().GetVoids()); v != nil && v.Rival != nil {

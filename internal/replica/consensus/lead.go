@@ -62,13 +62,13 @@ func (c *Core[S]) checkHandover(h *pb.Handover) error {
 	}
 	if v.LockTerm == 0 {
 		if h.Lock != nil || lockMark(v).After(c.tree.base.Header.Mark()) {
-			return errors.New("only the anchor is a lock of term 0")
+			return errors.New("only the anchor is prepared in term 0")
 		}
 		return nil
 	}
 	lock, err := c.roster.VerifyLock(h.Lock)
 	if err == nil && (lock.Mark() != lockMark(v) || lock.Hash() != ident.Hash(v.Block)) {
-		return errors.New("it names another lock than it shows")
+		return errors.New("it names another prepare certificate than it shows")
 	}
 	return err
 }

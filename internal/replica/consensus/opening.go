@@ -54,7 +54,7 @@ func (c *Core[S]) verifyOpening(opening *pb.Opening, term uint64, parent ident.H
 			return lock, err
 		}
 		if lock.Term >= term || lock.Height != height || lock.Hash() != parent {
-			return lock, errors.New("it does not follow its lock")
+			return lock, errors.New("it does not follow its prepare certificate")
 		}
 	}
 	for _, v := range opening.Handovers {
@@ -62,7 +62,7 @@ func (c *Core[S]) verifyOpening(opening *pb.Opening, term uint64, parent ident.H
 		case v.Kind != cert.Handover || v.Term != term:
 			return lock, fmt.Errorf("member %d's vote is not its handover for this term", v.Member)
 		case opening.Lock == nil && (v.LockTerm != 0 || !names(v, parent, height)), opening.Lock != nil && lockMark(v).After(lock.Mark()):
-			return lock, errors.New("it does not follow a lock as high as those handed over")
+			return lock, errors.New("it does not follow a prepare certificate as high as those handed over")
 		}
 	}
 	return lock, nil

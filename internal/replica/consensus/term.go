@@ -98,7 +98,7 @@ func (c *Core[S]) onComplaint(from ident.Member, v *pb.Vote) error {
 		return nil
 	}
 	if err := c.roster.VerifyVote(v); err != nil {
-		return fmt.Errorf("a complaint about term %d: %w", v.Term, err)
+		return fmt.Errorf("a timeout vote for term %d: %w", v.Term, err)
 	}
 	c.turnover.complaints[grievance{from, v.Term}] = &complaint{vote: v}
 	c.countComplaints()

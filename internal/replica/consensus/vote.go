@@ -43,7 +43,7 @@ func (c *Core[S]) onVote(from ident.Member, v *pb.Vote) error {
 	}
 	switch {
 	case ident.Member(v.Member) != from || v.Kind == cert.Handover:
-		return errors.New("a vote comes from its signer, and a handover with its lock")
+		return errors.New("a vote comes from its signer, and a handover with its prepare certificate")
 	case v.Epoch != c.roster.Epoch || !c.roster.Names(v):
 		return nil
 	case v.Kind == cert.Complaint:

@@ -135,7 +135,7 @@ func (t *Term[P]) hold(peer int, signed *pb.SignedCut) (*heldCut[P], error) {
 	signed = &pb.SignedCut{Cut: signed.Cut, Signature: signed.Signature} // Nothing unsigned is passed on.
 	c := &heldCut[P]{Cut: cut, signed: signed}
 	if cut.Wire.Epoch != t.epoch() || cut.Wire.Term != t.config.Term {
-		return nil, errors.New("it passes off a cut of another term")
+		return nil, errors.New("it passes off a proposal of another term")
 	}
 	rival := s.byHeight[c.height()]
 	if cut.Opens() && rival == nil {

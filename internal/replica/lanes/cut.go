@@ -38,11 +38,11 @@ func (c *Cut) Opens() bool { return len(c.Wire.Handovers) > 0 }
 // ParseCut decodes a cut, and checks all that needs no other cut and no signature. The result refers to raw.
 func ParseCut(roster *cert.Roster, raw []byte) (*Cut, error) {
 	if len(raw) > mostCutBytes {
-		return nil, fmt.Errorf("a cut has %d bytes; the limit is %d", len(raw), mostCutBytes)
+		return nil, fmt.Errorf("a proposal has %d bytes; the limit is %d", len(raw), mostCutBytes)
 	}
 	wire := new(pb.Cut)
 	if err := wire.UnmarshalVTUnsafe(raw); err != nil {
-		return nil, fmt.Errorf("malformed cut: %w", err)
+		return nil, fmt.Errorf("malformed proposal: %w", err)
 	}
 	c := &Cut{Wire: wire, Hash: ident.Sum(raw)}
 	size := cutHeadSize + roster.N()*positionSize + len(wire.Batches)*cutBatchSize
@@ -50,7 +50,7 @@ func ParseCut(roster *cert.Roster, raw []byte) (*Cut, error) {
 		size += lockHeadSize + roster.Quorum()*handoverSize
 	}
 	if len(raw) > size || len(wire.From) != roster.N() || len(wire.Parent) != len(c.Parent) || wire.Lock != nil && !c.Opens() {
-		return nil, errors.New("malformed cut")
+		return nil, errors.New("malformed proposal")
 	}
 	c.Parent = ident.Hash(wire.Parent)
 	if err := c.readPositions(); err != nil {
@@ -64,7 +64,7 @@ func (c *Cut) readPositions() error {
 	for i, p := range c.Wire.From {
 		c.From[i] = Position{Count: p.GetCount(), End: p.GetEnd()}
 		if copy(c.From[i].Link[:], p.GetLink()); c.Opens() && c.From[i] != (Position{}) {
-			return errors.New("a term's first cut does not start with empty lanes")
+			return errors.New("a term's first proposal does not start with empty lanes")
 		}
 	}
 	c.To = slices.Clone(c.From)
@@ -82,7 +82,7 @@ func (c *Cut) readBatches(roster *cert.Roster) error {
 		c.To[lane], c.Length = c.Batches[i].To(), c.Length+c.Batches[i].Length
 	}
 	if c.Length > BlockLength {
-		return fmt.Errorf("a cut has length %d; the limit is %d", c.Length, BlockLength)
+		return fmt.Errorf("a proposal has length %d; the limit is %d", c.Length, BlockLength)
 	}
 	return nil
 }

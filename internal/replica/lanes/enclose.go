@@ -66,7 +66,7 @@ func (l *lane[P]) nextSealed(at *Position, member int) *batch[P] {
 	return nil
 }
 
-var errEnclosure = errors.New("a cut encloses what it may not")
+var errEnclosure = errors.New("a proposal encloses what it may not")
 
 // enclosure is a batch that came with a cut.
 type enclosure[P any] struct {

@@ -20,7 +20,7 @@ const (
 	Gone     ComplaintReason = "the leader has hung up"
 	Silent   ComplaintReason = "the leader is silent"
 	Fallen   ComplaintReason = "the leader and another controller have fallen silent together"
-	Late     ComplaintReason = "the leader has not had a cut confirmed in time"
+	Late     ComplaintReason = "the leader has not had a proposal confirmed in time"
 	Stalled  ComplaintReason = "no block was certified in time"
 	Voided   ComplaintReason = "the term's opening holds a handover from a replaced incarnation"
 	Mistimed ComplaintReason = "the leader's block time does not follow the clock"
