@@ -7,10 +7,10 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
-// Obstacles says what keeps a service from getting a path at all. It holds until the fabric advances.
+// Obstacles says what keeps a service from getting a path at all. It holds while the plan is the same, and it outlasts each link that changes.
 //
 // It joins the switches into a forest: first by the links that take services, then by those that are up and take none, and last by the rest.
-// The link that first joined two switches lies on the way between them that is least in need of repair.
+// The link that first joined two switches lies on the way between them that is least in need of repair. No answer depends on the order of the first joins.
 type Obstacles struct {
 	f       *Fabric
 	members []member
@@ -47,6 +47,33 @@ func (f *Fabric) Obstacles() *Obstacles {
 		}
 	}
 	return o
+}
+
+// Outlasts reports whether a link's change of state is sure to alter no answer: links that take services joined its ends, and still do.
+func (o *Obstacles) Outlasts(id uint32) bool {
+	l := o.f.plan.Link(id)
+	return o.between(l.A, l.B).joined < o.open && (o.f.LinkState(id) == Open || o.f.near(l.A, l.B))
+}
+
+// near reports whether a short search from both of two switches finds a way between them that takes services.
+func (f *Fabric) near(a, b ident.Switch) bool {
+	const mostSwitches = 64
+	queue, origins := []ident.Switch{a, b}, map[ident.Switch]ident.Switch{a: a, b: b}
+	for i := 0; i < min(len(queue), mostSwitches); i++ {
+		at := queue[i]
+		for _, id := range f.plan.LinksOf(at) {
+			if f.LinkState(id) != Open {
+				continue
+			}
+			peer := f.plan.Link(id).From(at).Peer
+			if origin, seen := origins[peer]; !seen {
+				queue, origins[peer] = append(queue, peer), origins[at]
+			} else if origin != origins[at] {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (o *Obstacles) join(id uint32, when int) bool {
@@ -113,7 +140,7 @@ func (o *Obstacles) nearest(from ident.Switch, role plan.Role) Finding {
 		found := flawless
 		o.f.blameStop(&found, sw)
 		o.f.blameWaypoint(&found, sw)
-		joined := o.between(from, sw).joined
+		joined := max(o.between(from, sw).joined, o.open-1)
 		if joined < o.open && found == flawless {
 			return found
 		} else if joined < soonest {
