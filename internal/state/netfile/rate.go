@@ -91,7 +91,7 @@ func (r Rate) Phrase() string {
 // Rate returns a cell that must be a rate, or empty.
 func (r *Row) Rate(column int) Rate {
 	r.RefuseGrouped(column)
-	rate, err := ParseRate(r.Text(column))
+	rate, err := ParseRate(strings.Join(strings.Fields(r.pointed(column)), " "))
 	if err != nil {
 		r.reject(column, err.Error())
 	}

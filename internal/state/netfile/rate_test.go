@@ -28,6 +28,26 @@ func TestRatesAreReadOrRefusedWithTheCause(t *testing.T) {
 	}
 }
 
+func TestRatesAreReadAsSpreadsheetsSaveThem(t *testing.T) {
+	for row, want := range map[string]string{
+		"x;e-line;a;1;b;1;2,5G": "2.5G", "x;e-line;a;1;b;1;2,048 Mbit/s": "2.048M", "x;e-line;a;1;b;1;1,00E+10": "10G", "x;e-line;a;1;b;1;10\u00a0Gbit/s": "10G",
+		`x,e-line,a,1,b,1,"2,5G"`: "2.5G", "x,e-line,a,1,b,1,2.048M": "2.048M", "x;e-line;a;1;b;1;1,000M": "", "x;e-line;a;1;b;1;2.048M": "",
+		"x;e-line;a;1;b;1;1,000,000": "", "x;e-line;a;1;b;1;1.000,5M": "", `x,e-line,a,1,b,1,"2,048M"`: "", "x\te-line\ta\t1\tb\t1\t2,048M": "",
+	} {
+		header := strings.ReplaceAll("name,type,from,from_port,to,to_port,bandwidth\n", ",", row[1:2])
+		services, _, err := netfile.ScanServices(strings.NewReader(header+row), "services.csv")
+		if (err != nil) != (want == "") || err == nil && services[0].Bandwidth.String() != want {
+			t.Errorf("%q is read as %v, %v", row, services, err)
+		}
+	}
+}
+
+func TestAFlagTakesARateAsItIsPrinted(t *testing.T) {
+	if s, err := netfile.ParseService([]string{"x", "10.0.0.0/8", "a", "b", "bandwidth=2.048M"}); s.Bandwidth != 2_048_000 || err != nil {
+		t.Errorf("got %v, %v", s, err)
+	}
+}
+
 func FuzzARateIsWrittenAsItIsRead(f *testing.F) {
 	for _, text := range []string{"500M", "2.000000001 Gbit/s", "8001bps", "1e9"} {
 		f.Add(text)

@@ -138,15 +138,21 @@ func (r *Row) Uint(column int, least, most uint32) uint32 {
 	return uint32(n)
 }
 
-// Float returns a cell that must be a number from least to most. A comma is a
-// decimal mark, except that outside files separated by semicolons a value such
-// as "1,234" could mean two things, and is refused.
-func (r *Row) Float(column int, least, most float64) float64 {
+var threeDigits = regexp.MustCompile(`^\d{3}(\D|$)`)
+
+// pointed returns a cell with a point for its decimal comma. Outside files separated
+// by semicolons a value such as "1,234" could mean two things, and keeps its comma.
+func (r *Row) pointed(column int) string {
 	text := r.Text(column)
-	if whole, fraction, ok := strings.Cut(text, ","); ok && (r.header.separator == ';' || len(fraction) != 3) {
-		text = whole + "." + fraction
+	if whole, fraction, ok := strings.Cut(text, ","); ok && (r.header.separator == ';' || !threeDigits.MatchString(fraction)) {
+		return whole + "." + fraction
 	}
-	x, err := strconv.ParseFloat(text, 64)
+	return text
+}
+
+// Float returns a cell that must be a number from least to most.
+func (r *Row) Float(column int, least, most float64) float64 {
+	x, err := strconv.ParseFloat(r.pointed(column), 64)
 	if err != nil || math.IsNaN(x) || x < least || x > most {
 		r.reject(column, fmt.Sprintf("is not a number from %.0f to %.0f, written without thousands separators", least, most))
 	}

@@ -145,7 +145,7 @@ func ScanServices(src io.Reader, name string) (services []Service, lines []int, 
 // ParseService reads a service from its required cells, and then any of its Options.
 func ParseService(cells []string) (Service, error) {
 	columns, required := servicesSchema.Columns(), min(len(cells), len(servicesSchema.Required))
-	r := Row{names: columns, cells: make([]string, len(columns))}
+	r := Row{header: header{separator: ','}, names: columns, cells: make([]string, len(columns))}
 	for i := range columns {
 		r.header.places = append(r.header.places, i)
 	}
