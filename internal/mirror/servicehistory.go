@@ -35,8 +35,8 @@ func (s *service) ServiceHistory(ctx context.Context, req *pb.ServiceHistoryRequ
 	if req.Until != nil && req.Until.AsTime().Before(until) {
 		until = req.Until.AsTime()
 	}
-	if req.Name == "" || !until.After(since) || until.Sub(since) > maxServiceSpan+time.Minute { // Clocks differ.
-		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("name a service, and a span of time that has begun, of at most %v", maxServiceSpan))
+	if err := checkSpan(req.Name, since, until); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	asOf, err := s.enterArchive(ctx)
 	if err != nil {
@@ -62,6 +62,18 @@ func (s *service) ServiceHistory(ctx context.Context, req *pb.ServiceHistoryRequ
 	}
 	c.end(until)
 	return c.err
+}
+
+func checkSpan(name string, since, until time.Time) error {
+	switch span := until.Sub(since); {
+	case name == "":
+		return errors.New("name a service")
+	case span <= 0:
+		return fmt.Errorf("name a span of time that has begun: %s is not before %s", since.Format(time.RFC3339), until.UTC().Format(time.RFC3339))
+	case span > maxServiceSpan+time.Minute: // Clocks differ.
+		return fmt.Errorf("the span has %v, and may have at most %v", span.Round(time.Minute), maxServiceSpan)
+	}
+	return nil
 }
 
 func timeOf(v archive.Stop) time.Time { return time.UnixMicro(v.Header.Time) }

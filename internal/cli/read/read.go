@@ -67,26 +67,34 @@ type report interface{ print(*printer) }
 
 const mirrorFlag = "mirror"
 
-// reading is running, with flags that say which version to read, and from whom.
+// reading is versioned, with a flag that names the version by its time.
 func (a app) reading(cmd *cobra.Command, run func(call) (report, error)) *cobra.Command {
-	version := cmd.Flags().Uint64("version", 0, "read this recent version instead of the newest")
-	from := cmd.Flags().String("from", "", "ask only this controller; routes and freshness are then its word alone")
-	cmd.Flags().String(mirrorFlag, "", "ask only the mirror at this `ADDRESS`; with an archive it has past versions too")
-	linearizable := cmd.Flags().Bool("linearizable", false, "see everything that was saved before the command began, or fail")
 	at, name := new(moment), atFlag
 	if cmd.Flags().Lookup(name) != nil { // That of next-hop names a switch.
 		name = "at-time"
 	}
+	a.versioned(cmd, at, run)
 	cmd.Flags().Var(at, name, "read the version of this `TIME`, such as 03:12, from a mirror's archive")
-	cmd.MarkFlagsMutuallyExclusive("from", mirrorFlag)
-	cmd.MarkFlagsMutuallyExclusive("from", name)
-	cmd.MarkFlagsMutuallyExclusive("version", "linearizable", name)
+	for _, other := range []string{"from", "version", "linearizable"} {
+		cmd.MarkFlagsMutuallyExclusive(other, name)
+	}
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
 		if at.IsZero() || cmd.Flags().Changed(mirrorFlag) {
 			return nil
 		}
 		return cmd.Flags().Set(mirrorFlag, config.DefaultMirrorAddress)
 	}
+	return cmd
+}
+
+// versioned is running, with flags that say which version to read, and from whom.
+func (a app) versioned(cmd *cobra.Command, at *moment, run func(call) (report, error)) *cobra.Command {
+	version := cmd.Flags().Uint64("version", 0, "read this recent version instead of the newest")
+	from := cmd.Flags().String("from", "", "ask only this controller; routes and freshness are then its word alone")
+	cmd.Flags().String(mirrorFlag, "", "ask only the mirror at this `ADDRESS`; with an archive it has past versions too")
+	linearizable := cmd.Flags().Bool("linearizable", false, "see everything that was saved before the command began, or fail")
+	cmd.MarkFlagsMutuallyExclusive("from", mirrorFlag)
+	cmd.MarkFlagsMutuallyExclusive("version", "linearizable")
 	return a.running(cmd, func(c call) (report, error) {
 		if err := c.resolve(*at, version); err != nil {
 			return nil, err

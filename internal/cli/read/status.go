@@ -71,8 +71,9 @@ type controllerReport struct {
 
 const unreachable = "unreachable"
 
+// status takes no time, since the controllers can say only how they are now.
 func (a app) status() *cobra.Command {
-	return a.reading(&cobra.Command{
+	return a.versioned(&cobra.Command{
 		Use:   "status",
 		Short: "Show the newest version, and how each controller is doing",
 		Long: `Status shows the newest certified version, whether it is fresh, who is convicted, how
@@ -81,7 +82,7 @@ filter, and the drains with their ends.
 Each row of the controllers' table is that controller's own word, unless more than f of the
 others say that its votes do not reach them.`,
 		Args: cobra.NoArgs,
-	}, func(c call) (report, error) {
+	}, new(moment), func(c call) (report, error) {
 		var controllers []client.Controller
 		var asking sync.WaitGroup
 		known := c.Membership().Epoch
