@@ -103,6 +103,15 @@ func TestAServicesCardSaysWhatItDoesNotKnow(t *testing.T) {
 	b.sees("found", "could not be searched")
 }
 
+func TestAServicesCardGivesItsBandwidth(t *testing.T) {
+	t.Parallel()
+	n := standin.SampleWithServices()
+	n.Services[0].Bandwidth = 2_488_320_000
+	b := newBrowser(t)
+	b.open(follow(t, standin.New(t, n), false).unlocked(), "#service="+n.Services[0].Name)
+	b.sees("service-facts", " · 2488.32 Mbit/s · owned by")
+}
+
 func TestTheConsoleListsDrainsUntilTheyEnd(t *testing.T) {
 	cluster, b := sample(t), newBrowser(t)
 	cluster.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{Port: "1"}, Until: cluster.Head.Header.Time + 60e6, Reason: "splicing"}}})

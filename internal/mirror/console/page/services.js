@@ -65,8 +65,9 @@ export function showServicesLost() {
 export function describeService(s, link) {
   /** @param {string} sw @param {string | undefined} port @param {number} [vlan] */
   const place = (sw, port, vlan) => element("span", "", link(sw), !!port && `:${port}`, !!vlan && `@${vlan}`);
+  const bandwidth = s.bandwidth ? ` · ${(Number(s.bandwidth) / 1e6).toLocaleString("en-US", { maximumFractionDigits: 6, useGrouping: false })} Mbit/s` : "";
   return [
-    element("p", "dim", `${s.prefix} · owned by ${s.application ?? "the operators"}`),
+    element("p", "dim", `${s.prefix}${bandwidth} · owned by ${s.application ?? "the operators"}`),
     element("p", "", "From ", place(s.from, s.fromPort, s.fromVlan), " to ", place(s.to, s.toPort, s.toVlan)),
     s.path ? element("ol", "path dim", ...s.path.map((name) => element("li", "", link(name)))) : element("p", "dim", "No path is known to deliver its packets."),
     element("p", "", element("b", "", stateOf(s.state)), !!s.switch && element("span", "", " at ", place(s.switch, s.port)), !!s.why && `: ${s.why}`),
