@@ -30,6 +30,31 @@ The whole archive raised the mirror's peak memory from 455 to 712 MiB. On 48 swi
 The cost follows the updates, so an hour of an ordinary day at that size should take a minute or more, and a day half an hour. Neither was measured.
 That is why `--at` covers ten minutes. Stretches between two stored views could be replayed side by side, at one view's memory each.
 
+### A service with no path
+
+Those figures are of a service that carried. One that has no path is told what is in its way, from a forest that joins all switches by all links. The index dropped that forest
+whenever any link changed, so the history was slowest for the customer who was down. A profile of a first load showed it.
+
+The archive below is of 12,000 switches and 100,100 services, and the span is 60 s of the storm: 7,230 versions. No service of it lacked a path for long, so the forest was
+forced at every version. Each row is one run on three cores of a busy machine, and all gave the same history.
+
+| | Forests built | Time |
+|---|--:|--:|
+| A service that carries, which needs none | 0 | 4.7 to 6.2 s, in four runs |
+| As it was | 7,008 | 44.8 s |
+| One pass over the links in place of three, with path halving | 7,008 | 39.6 s |
+| That, and keep the forest unless the change alters it | 4,234 | 26.5 s |
+| **Keep it while the changed link's ends were and are joined by open links** (built, alone) | 106 | 6.0 s |
+
+The guess that the passes and the long ways to a root were the cost was wrong: it is the reading of 180,000 links, at 5 ms. The exact forest changes at most versions, since a fifteenth of the links are in it.
+But no answer needs the exact forest, only its parts that open links join. A search of up to 64 switches from both ends shows that a cut has split none.
+One answer did depend on the order of those joins: which waypoint to blame, when all in reach have a fault. It is now the first in the plan, so that controllers with different pasts sign the same.
+
+It gains nothing while the parts really change, as in a first load: 9.3 and 8.7 s for 4,934 versions.
+
+**Not kept: a replay that runs ahead of the visits, on another core.** A minute took 3.9 and 4.1 s against 5.4 and 6.2. Its first form had not ended after eight minutes:
+a view inherits its table of links only if its parent has derived that, so every visit derived it anew. A gain of a third was not worth that trap. It is in 880ff6f5, with the two middle rows.
+
 ## What counts as a change
 
 A new state, path or definition does. So does a new reason while it is down, since a dark port can follow a cut link. A new reason while it is unprotected does not:
