@@ -23,7 +23,7 @@ func knownBugs(t *testing.T) map[string]string {
 		for _, file := range files {
 			for node := range ast.Preorder(file) {
 				call, ok := node.(*ast.CallExpr)
-				if !ok || !slices.Contains([]string{"known.Bug", "known.Error", "known.Wrong"}, types.ExprString(call.Fun)) {
+				if !ok || !slices.Contains([]string{"known.Bug", "known.Wrong"}, types.ExprString(call.Fun)) {
 					continue
 				}
 				name, err := strconv.Unquote(types.ExprString(call.Args[1]))

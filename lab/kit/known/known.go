@@ -2,7 +2,6 @@
 package known
 
 import (
-	"strings"
 	"testing"
 	"time"
 )
@@ -20,18 +19,6 @@ func Bug[T int | time.Duration](tb testing.TB, name, what string, harm, ceiling 
 	default:
 		tb.Skipf("known issue %s: %s: %v", name, what, harm)
 	}
-}
-
-// Error is Bug for a call that should succeed. It accepts only an error that holds the symptom's words.
-func Error(tb testing.TB, name string, err error, symptom string) {
-	tb.Helper()
-	if err == nil {
-		Bug(tb, name, symptom, 0, 1)
-	}
-	if !strings.Contains(err.Error(), symptom) {
-		tb.Fatalf("the known issue %s gives %q, and this is another error: %v", name, symptom, err)
-	}
-	Bug(tb, name, symptom, 1, 1)
 }
 
 // Wrong is Bug for an answer. It accepts only the one wrong answer that is known.
