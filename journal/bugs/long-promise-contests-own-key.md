@@ -1,6 +1,6 @@
 # Under a long promise an agent could contest its own key
 
-**Fixed** before any release. Found by a second model, which read the new rule for [a thief who boots at every commit](robbed-switch-reports-late.md).
+**Fixed** for long promises before any release, and **open** under the default one. Found by a second model, which read the new rule for [a thief who boots at every commit](robbed-switch-reports-late.md).
 
 **Class.** wrong answer, with two liars. A contested switch carries no service until the operators give it a new key.
 
@@ -15,3 +15,11 @@ The two other homes show the next run those boots one by one, and it takes them 
 A false contest then needs two liars, and three starts of the agent within 1.5 s. The packaged units wait 2 s between starts. A home of the last release does not state its lag.
 
 **Tests.** `TestUnderALongPromiseOldBootsContestNoKey` and `TestUnderALongPromiseAProofSaysHowOldItMayBe`.
+
+## The rest, shown
+
+`TestAHomeThatTrailsByThreePromisesContestsNoKey` is expected to fail. The honest home proves a version that is 1.36 s old, after four starts of the agent 300 ms apart, and the key is contested.
+
+- **Allow for 1.5 s always.** That is one constant. But an agent that starts under a thief would contest a second later, and the thief's reports are believed meanwhile.
+  `TestAThiefWhoBootsAtEveryCommitHasTheKeyContested` allows 750 ms, and it takes 558 and 619 now. A false contest stops a switch's services, and a late one leaves a thief on their paths, so safety kept the constant.
+- **Have a home state how far its proofs trail just now.** That would cost nothing while the disks are quick, and is probably the fix. It changes what every home sends, and was not built.

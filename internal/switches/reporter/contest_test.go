@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -158,15 +159,28 @@ func TestReplaysOfEarlierRunsContestNoKey(t *testing.T) {
 // The operators have promised 10 s, so the honest home is still fresh, though it was cut off from its peers three restarts ago.
 // The two liars show the boots of those runs one by one.
 func TestUnderALongPromiseOldBootsContestNoKey(t *testing.T) {
+	if contestedByOldBoots(t, 3, 2*time.Second, 30_000) {
+		t.Error("the key is contested")
+	}
+}
+
+// Under the default promise a home states no lag, though its proofs may trail by 1.5 s while its peers' disks are slow.
+func TestAHomeThatTrailsByThreePromisesContestsNoKey(t *testing.T) {
+	known.Wrong(t, "long-promise-contests-own-key", contestedByOldBoots(t, 4, 300*time.Millisecond, 0), false, true)
+}
+
+// contestedByOldBoots restarts an agent at some intervals. Its honest home then proves a version from before that, and states a lag.
+func contestedByOldBoots(t *testing.T, restarts int, interval time.Duration, lagMs uint32) bool {
+	t.Helper()
 	w := started(t, 1, 1)
 	n := w.nodes[0]
 	homes, prove := n.homes, func() *pb.HomeMessage {
 		return record(w.Ring.Latest(), n.id, &pb.RecordScope{Enrolments: []uint32{uint32(n.id)}})
 	}
 	lagging, boots := prove(), []*pb.HomeMessage(nil)
-	for range 3 {
+	for range restarts {
 		n.stop()
-		w.run(2 * time.Second)
+		w.run(interval)
 		n.start()
 		w.settle()
 		boots = append(boots, prove())
@@ -175,7 +189,7 @@ func TestUnderALongPromiseOldBootsContestNoKey(t *testing.T) {
 	setOffline(true, n)
 	n.start()
 	honest := proto.CloneOf(lagging)
-	honest.LagMs = 30_000
+	honest.LagMs = lagMs
 	n.tell(homes[0].ID, lagging) // The agent claims a boot.
 	n.tell(homes[0].ID, lagging)
 	n.tell(homes[2].ID, honest)
@@ -185,7 +199,6 @@ func TestUnderALongPromiseOldBootsContestNoKey(t *testing.T) {
 		n.tell(homes[0].ID, boot)
 	}
 	setOffline(false, n)
-	if w.run(5 * time.Second); w.contested() {
-		t.Errorf("the key is contested, after %v", n.problems)
-	}
+	w.run(5 * time.Second)
+	return w.contested()
 }
