@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/process/opaque"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -15,7 +16,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
-// check finds whatever would be refused on the strength of the batch, the plan and some services that stay.
+// check finds whatever would be refused on the strength of the batch, the plan, the other owners' services and some of its own that stay.
 func (b Batch) check(ctx context.Context, c *client.Client, key keys.Public[keys.Application], standing ...*client.ServiceSpec) error {
 	whole, _, err := c.Plan(ctx)
 	if err != nil {
@@ -25,6 +26,19 @@ func (b Batch) check(ctx context.Context, c *client.Client, key keys.Public[keys
 	if r.grant = r.plan.GrantWithKey(key.Array()); r.grant == nil {
 		return fmt.Errorf("%w: the plan has no grant in force for %s", client.ErrNotGranted, key)
 	}
+	written, err := change.Reader{Client: c}.Written(ctx, r.plan)
+	if err != nil {
+		return err
+	}
+	own, others := []plan.Service(nil), slices.Clone(r.plan.Services())
+	for _, s := range written {
+		if s.Owner == r.grant.ID {
+			own = append(own, s)
+		} else {
+			others = append(others, s)
+		}
+	}
+	r.own, r.others = plan.HoldersOf(own), plan.HoldersOf(others)
 	for _, spec := range standing {
 		if s, refusal := r.plan.FromSpec(r.grant, spec); refusal == 0 {
 			r.take(s)
@@ -71,6 +85,8 @@ func (b Batch) WithoutHandOver(ctx context.Context, c *client.Client, key keys.P
 type rehearsal struct {
 	plan  *plan.Plan
 	grant *plan.Grant
+	// own has the application's saved services, and others those of every other owner.
+	own, others plan.Holders
 	// partners has, for a name, a service that is to be diverse from it.
 	partners, claims map[string]string
 	ends             map[ident.Switch]int
@@ -92,7 +108,7 @@ func (r *rehearsal) put(spec *client.ServiceSpec) (_ plan.Refusal, detail string
 		return refusal, ""
 	}
 	for _, c := range s.Circuits() {
-		if rival := r.plan.Excluding(c, ""); rival != "" {
+		if rival := r.others.Excluding(c, ""); rival != "" {
 			return plan.LineOverlaps, ": " + rival
 		}
 		for _, other := range c.Rivals() {
@@ -102,12 +118,12 @@ func (r *rehearsal) put(spec *client.ServiceSpec) (_ plan.Refusal, detail string
 		}
 	}
 	if !s.Line {
-		for rival := range r.plan.Claims(s.From).Overlapping(s) {
+		for rival := range r.others.Claims(s.From).Overlapping(s) {
 			return plan.TrafficTaken, ": " + rival.Name
 		}
 	}
 	for _, c := range s.Circuits() {
-		if r.plan.Uses(c) && !r.grant.Shares(r.plan.Switch(c.Switch), c.Attachment) {
+		if r.others.Uses(c) && !r.own.Uses(c) && !r.grant.Shares(r.plan.Switch(c.Switch), c.Attachment) { // One that is there already may have been the first.
 			return plan.CircuitTaken, ""
 		}
 	}

@@ -1,12 +1,11 @@
 package provision
 
 import (
-	"cmp"
 	"context"
-	"net/netip"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -37,7 +36,7 @@ func (b Batch) Compare(ctx context.Context, c *client.Client, key keys.Public[ke
 	for _, item := range b {
 		rows[item.name()] = plan.SpecRow(item.Put)
 	}
-	same, holders := make(map[string]bool, len(saved)), map[traffic][]string{}
+	same, h := make(map[string]bool, len(saved)), holdings{map[string]ident.Switch{}, map[traffic][]string{}}
 	lowered := map[string]bool{}
 	for _, s := range saved {
 		d.read.Revision = max(d.read.Revision, s.Revision)
@@ -49,9 +48,9 @@ func (b Batch) Compare(ctx context.Context, c *client.Client, key keys.Public[ke
 			d.Unchanged = append(d.Unchanged, s.Name)
 		case listed:
 			d.Changed, lowered[s.Name] = append(d.Changed, s.Name), uint64(row.Bandwidth) < s.Bandwidth
-			held, _ := trafficOf(spec)
+			held, _ := h.trafficOf(spec)
 			for _, t := range held {
-				holders[t] = append(holders[t], s.Name)
+				h.holders[t] = append(h.holders[t], s.Name)
 			}
 		case prune:
 			d.Removed, d.steps = append(d.Removed, s.Name), append(d.steps, removal(s.Name))
@@ -74,11 +73,11 @@ func (b Batch) Compare(ctx context.Context, c *client.Client, key keys.Public[ke
 		}
 	}
 	slices.Sort(d.Created)
-	d.steps = append(d.steps, append(lowering, puts...).freeingFirst(holders)...)
+	d.steps = append(d.steps, append(lowering, puts...).freeingFirst(h)...)
 	return d, nil
 }
 
-// Check finds whatever would be refused on the strength of the file, the kept services and the plan.
+// Check finds whatever would be refused on the strength of the file, the kept services, the plan and the other owners' services.
 func (d *Difference) Check(ctx context.Context, c *client.Client, key keys.Public[keys.Application]) error {
 	if len(d.Created)+len(d.Changed) == 0 {
 		return nil
@@ -104,34 +103,41 @@ func specOf(s *client.ServiceStatus) *client.ServiceSpec {
 	}
 }
 
-// traffic is an end of a service, or with a prefix what it takes there. The circuit has no switch, since only the plan numbers those.
+// traffic is an end of a service, or the claim of one.
 type traffic struct {
-	plan.Circuit
-	sw     string
-	prefix netip.Prefix
+	circuit plan.Circuit
+	claim   string
+}
+
+// holdings says which of the services that change hold some traffic now. It numbers the switches as it meets them, and so needs no plan.
+type holdings struct {
+	switches map[string]ident.Switch
+	holders  map[traffic][]string
 }
 
 // trafficOf returns what a service holds, and what no other may hold beside it.
-func trafficOf(s *client.ServiceSpec) (held, needed []traffic) {
-	row := plan.SpecRow(s)
-	for i, end := range []*client.ServiceEnd{s.From, s.To} {
-		c := plan.Circuit{Attachment: plan.Attachment{Port: end.Port, VLAN: uint16(end.Vlan)}, Line: row.Line} //nolint:gosec // A row's VLAN is at most 4094.
-		if row.Line {
-			c.VLAN = cmp.Or(c.VLAN, plan.WholePort)
-		} else if i == 0 {
-			claim := traffic{c, end.Switch, row.Prefix}
-			held, needed = append(held, claim), append(needed, claim)
+func (h holdings) trafficOf(spec *client.ServiceSpec) (held, needed []traffic) {
+	s, _ := plan.Numbering(func(name string) (ident.Switch, bool) { // The controllers refuse a bad one, in any order.
+		if _, met := h.switches[name]; !met {
+			h.switches[name] = ident.Switch(len(h.switches))
 		}
-		held = append(held, traffic{Circuit: c, sw: end.Switch}, traffic{Circuit: c.Any(), sw: end.Switch})
+		return h.switches[name], true
+	}).ParseService(plan.SpecRow(spec))
+	if !s.Line {
+		claim := traffic{claim: string(s.Claim())}
+		held, needed = append(held, claim), append(needed, claim)
+	}
+	for _, c := range s.Circuits() {
+		held = append(held, traffic{circuit: c}, traffic{circuit: c.Any()})
 		for _, rival := range c.Rivals() {
-			needed = append(needed, traffic{Circuit: rival, sw: end.Switch})
+			needed = append(needed, traffic{circuit: rival})
 		}
 	}
 	return held, needed
 }
 
 // freeingFirst orders puts so that each follows the one which gives up its traffic. Where several exchange theirs, one is removed first.
-func (b Batch) freeingFirst(holders map[traffic][]string) (ordered Batch) {
+func (b Batch) freeingFirst(h holdings) (ordered Batch) {
 	waiting, begun := make(map[string]Item, len(b)), map[string]bool{}
 	for _, item := range b {
 		waiting[item.name()] = item
@@ -148,9 +154,9 @@ func (b Batch) freeingFirst(holders map[traffic][]string) (ordered Batch) {
 			return
 		}
 		begun[name] = true
-		_, needed := trafficOf(item.Put)
+		_, needed := h.trafficOf(item.Put)
 		for _, t := range needed {
-			for _, holder := range holders[t] {
+			for _, holder := range h.holders[t] {
 				if holder != name {
 					visit(holder)
 				}

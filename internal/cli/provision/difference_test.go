@@ -149,3 +149,24 @@ func TestApplySavesNothingOfALongFileWhoseLastRowMeetsAKeptService(t *testing.T)
 		}
 	})
 }
+
+func TestACheckRefusesJustWhatAnotherApplicationsServicesWould(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		cluster.Certify(evidence.CurrentRules.Entry().Raw)
+		shop, bank := cluster.Grant("shop"), cluster.Grant("bank")
+		cluster.SaveWrites()
+		c := must.Get(client.Open(cluster.Config, client.WithDial(cluster.Dial)))
+		defer c.Close()
+		must.Get(parse(ends+"line,e-line,w,p,,e,p,\nip,10.200.0.0/16,w,q,7,e,q,7\nopen,10.201.0.0/16,w,,,e,,\n").Save(t.Context(), c, bank))
+		for row, refused := range map[string]bool{
+			"e-line,w,p,7,e,r,": true, "e-line,w,r,,e,q,": true, "10.0.0.0/8,w,,,e,,": true, "10.201.1.0/24,w,r,,e,r,": true, "11.0.0.0/8,w,r,,e,q,7": true,
+			"e-line,w,q,8,e,q,8": false, "10.200.0.0/16,w,q,8,e,r,": false, "10.201.0.0/16,e,,,w,,": false,
+		} {
+			d := must.Get(parse(ends+"new,"+row).Compare(t.Context(), c, shop.Public(), true))
+			foreseen := d.Check(t.Context(), c, shop.Public())
+			if _, err := d.Save(t.Context(), c, shop); (foreseen != nil) != refused || (err != nil) != refused {
+				t.Errorf("%s: the check says %v, and the controllers %v", row, foreseen, err)
+			}
+		}
+	})
+}

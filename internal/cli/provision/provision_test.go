@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -67,10 +68,11 @@ func TestARefusalDoesNotHideThePartsOfUnknownFate(t *testing.T) {
 		key, other := cluster.Grant("shop"), cluster.Grant("other")
 		c := must.Get(client.Open(cluster.Config, client.WithDial(cluster.Dial)))
 		defer c.Close()
-		stop := cluster.SaveWrites()
-		must.Get(rows(1, 1).Save(t.Context(), c, other))
-		stop()
-		time.AfterFunc(time.Second, func() { cluster.SaveFirst(1) })
+		var racing sync.WaitGroup // The other's write is saved after the file has been checked, and just ahead of its first part.
+		defer racing.Wait()
+		racing.Go(func() { _, _ = rows(1, 1).Save(t.Context(), c, other) })
+		time.Sleep(100 * time.Millisecond)
+		time.AfterFunc(time.Second, func() { cluster.SaveFirst(2) })
 		for _, s := range cluster.Servers {
 			time.AfterFunc(2*time.Second, func() { s.SetFresh(false) })
 		}

@@ -25,12 +25,18 @@ func (s Service) Circuits() (circuits []Circuit) {
 }
 
 // Uses reports whether one of the operators' services starts or ends at a circuit.
-func (p *Plan) Uses(circuit Circuit) bool { return p.users()[circuit] != [2]*Service{} }
+func (p *Plan) Uses(circuit Circuit) bool { return p.holders().Uses(circuit) }
+
+// Uses is the same for any services.
+func (h Holders) Uses(circuit Circuit) bool { return h.users()[circuit] != [2]*Service{} }
 
 // Excluding returns the name of one of the operators' services that an end excludes, other than the one with a name, or "".
-func (p *Plan) Excluding(end Circuit, name string) string {
+func (p *Plan) Excluding(end Circuit, name string) string { return p.holders().Excluding(end, name) }
+
+// Excluding is the same for any services.
+func (h Holders) Excluding(end Circuit, name string) string {
 	for _, rival := range end.Rivals() {
-		for _, s := range p.users()[rival] {
+		for _, s := range h.users()[rival] {
 			if s != nil && s.Name != name {
 				return s.Name
 			}
@@ -40,12 +46,12 @@ func (p *Plan) Excluding(end Circuit, name string) string {
 }
 
 // users has the first and the last of the services at each circuit, and at each port.
-func (p *Plan) users() map[Circuit][2]*Service {
-	x := p.claims
+func (h Holders) users() map[Circuit][2]*Service {
+	x := h.index
 	x.listing.Do(func() {
 		x.circuits = map[Circuit][2]*Service{}
-		for i := range p.services {
-			s := &p.services[i]
+		for i := range h.services {
+			s := &h.services[i]
 			for _, c := range s.Circuits() {
 				for _, key := range [...]Circuit{c, c.Any()} {
 					x.circuits[key] = [2]*Service{cmp.Or(x.circuits[key][0], s), s}

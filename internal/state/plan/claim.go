@@ -102,7 +102,7 @@ func (seek Claims[T]) within(in inlet, prefix netip.Prefix, yield func(T) bool) 
 	}
 }
 
-// claimIndex orders a plan's services by their claims, a switch at a time and only once that is asked for.
+// claimIndex orders some services by their claims, a switch at a time and only once that is asked for.
 type claimIndex struct {
 	once     sync.Once
 	bySwitch map[ident.Switch]*switchClaims
@@ -121,18 +121,32 @@ type heldClaim struct {
 	service *Service
 }
 
+// Holders is some services, by the traffic and the circuits that they take.
+type Holders struct {
+	services []Service
+	index    *claimIndex
+}
+
+// HoldersOf keeps the services, which must not change afterwards.
+func HoldersOf(services []Service) Holders { return Holders{services, new(claimIndex)} }
+
+func (p *Plan) holders() Holders { return Holders{p.services, p.claims} }
+
 // Claims returns those of the operators' services that start at a switch.
-func (p *Plan) Claims(sw ident.Switch) Claims[*Service] { return among(p.claimsAt(sw).claims) }
+func (p *Plan) Claims(sw ident.Switch) Claims[*Service] { return p.holders().Claims(sw) }
 
 // Spans returns their spans.
-func (p *Plan) Spans(sw ident.Switch) Claims[*Service] { return among(p.claimsAt(sw).spans) }
+func (p *Plan) Spans(sw ident.Switch) Claims[*Service] { return among(p.holders().claimsAt(sw).spans) }
 
-func (p *Plan) claimsAt(sw ident.Switch) *switchClaims {
-	x := p.claims
+// Claims returns those of the services that start at a switch.
+func (h Holders) Claims(sw ident.Switch) Claims[*Service] { return among(h.claimsAt(sw).claims) }
+
+func (h Holders) claimsAt(sw ident.Switch) *switchClaims {
+	x := h.index
 	x.once.Do(func() {
 		x.bySwitch = map[ident.Switch]*switchClaims{}
-		for i := range p.services {
-			s := &p.services[i]
+		for i := range h.services {
+			s := &h.services[i]
 			if s.Line { // It has its circuits to itself.
 				continue
 			}

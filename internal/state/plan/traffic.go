@@ -190,6 +190,13 @@ func (p *Plan) parseService(wire *pb.PlanService) (Service, error) {
 	return s, nil
 }
 
+// ParseService returns a row of a network folder as a service with no number and no owner.
+func (number Numbering) ParseService(row netfile.Service) (Service, error) {
+	wire, err := number.Service(row)
+	s, parseErr := parseService(wire)
+	return s, cmp.Or(err, parseErr)
+}
+
 func parseService(wire *pb.PlanService) (Service, error) {
 	prefix, err := evidence.ParsePrefix(wire.Prefix)
 	in, inErr := parseAttachment(wire.FromPort, wire.FromVlan)
