@@ -260,6 +260,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [writes-trial](writes-trial.md): Applications' writes under faults, and what a stolen key could do.
 - [rounds-trial](rounds-trial.md): The hierarchy, paced rounds and shared calls, tried with new seeds and two controllers down.
 - [black-box-trial](black-box-trial.md): The promises, checked from outside with a second checker.
+- [parts-and-owners](parts-and-owners.md): The replica and the reporter split into parts, one owner for saved and fresh, and why the goal in lines is missed.
+- [shorter-manual](shorter-manual.md): What left the manual, and where each fact went.
 
 ## Superseded
 
