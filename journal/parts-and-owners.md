@@ -60,7 +60,7 @@ The polling, with its timers and goroutines, is still each side's own, and the s
 Logs and errors say proposal, prepare certificate, timeout vote and membership. The line `complaining about the term` stays, as the manual shows it, and so do the errors of `cert` about a malformed roster.
 The identifiers cut, lock, complaint and roster stay too, and the [protocol's reference](../docs/reference/protocol.md) translates them. They are also the names of the wire's messages and of the models, and "roster" alone is on 946 lines.
 
-In the product, "bypass" now means only a missed waypoint.
+"Bypass" means only a missed waypoint. The lab's judge of services still used it for a protection, and now says "backup path". Its three JSON keys, such as `bypassed`, stay, so that results of earlier commits can be compared.
 
 ## The lines
 

@@ -166,7 +166,7 @@ func TestTheDemoPassesAndItsWriteIsJudged(t *testing.T) {
 	b.judge("demo", "--out", "out")
 	var r result.Result
 	must.Pass(t, json.Unmarshal(b.read("out/result.json"), &r))
-	if r.Writes == nil || r.Writes.Applied != 1 || r.Services.Bypassed == 0 || r.Checked["exported paths"] == 0 {
+	if r.Writes == nil || r.Writes.Applied != 1 || r.Services.FailedOver == 0 || r.Checked["exported paths"] == 0 {
 		t.Errorf("got %+v and %+v, and checked %v", r.Writes, r.Services, r.Checked)
 	}
 }

@@ -24,7 +24,7 @@ func TestADrillFollowsServicesThroughTheirBypasses(t *testing.T) {
 	if err := json.Unmarshal(b.read("out/result.json"), &r); err != nil {
 		t.Fatal(err)
 	}
-	if s := r.Services; s.Planned != 40 || s.Bypassed == 0 || s.Protected == 0 || s.LeftOut > 0 || r.Checked["roots"] == 0 {
+	if s := r.Services; s.Planned != 40 || s.FailedOver == 0 || s.Protected == 0 || s.LeftOut > 0 || r.Checked["roots"] == 0 {
 		t.Errorf("got %+v, and checked %v", s, r.Checked)
 	}
 }

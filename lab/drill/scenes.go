@@ -80,7 +80,7 @@ func showCuts(to io.Writer, s *result.Services) {
 	if s.HarmlessServices > 0 {
 		_, _ = fmt.Fprintf(to, "At %.1f s a cut hit %d services, and lost none: the switches took their backup paths, and asked no controller.\n", s.HarmlessAtS, s.HarmlessServices)
 	}
-	_, _ = fmt.Fprintf(to, "In the whole storm, backup paths took %d hits at once. In %d others a service was out, for a median of %.0f ms while it had a route.\n", s.Bypassed, s.Unbypassed, s.Rerouted.P50)
+	_, _ = fmt.Fprintf(to, "In the whole storm, backup paths took %d hits at once. In %d others a service was out, for a median of %.0f ms while it had a route.\n", s.FailedOver, s.Outages, s.Rerouted.P50)
 }
 
 // guardedRoute returns the first of the workload's routes that passes a firewall.

@@ -82,7 +82,7 @@ func BenchmarkWorkload(b *testing.B) {
 		m.phase("settle", func() { m.rest(10 * time.Second) })
 		m.phase("judge", func() {
 			record := m.judge(zero)
-			fmt.Printf("restored: %s\nwith no bypass: %s\nmended: %s\n", spread(append(make([]time.Duration, record.Bypassed), record.Waits...)), spread(record.Waits), spread(record.Mended))
+			fmt.Printf("restored: %s\nwith no backup path: %s\nmended: %s\n", spread(append(make([]time.Duration, record.FailedOver), record.Waits...)), spread(record.Waits), spread(record.Mended))
 			fmt.Printf("%.2f changes an update; %d paths broken; settled after %v; %+v\n", float64(record.StormChanges)/float64(updates), len(record.Unprovoked), record.Settled, record.End)
 			for _, fault := range slices.Concat(record.Violations, record.Unprovoked[:min(3, len(record.Unprovoked))]) {
 				b.Error(fault)

@@ -34,8 +34,8 @@ type Report struct {
 
 // Record is what became of the services from time 0 on.
 type Record struct {
-	// Bypassed counts the times that a failure hit a working path, and a bypass took its packets at once.
-	Bypassed int
+	// FailedOver counts the times that a failure hit a working path, and a backup path took its packets at once.
+	FailedOver int
 	// Harmless is the failure that hit the most working paths, of those that stopped none.
 	Harmless Failure
 	// Waits has, for each other time that a service was out, how long that was while a route existed.
@@ -124,8 +124,8 @@ type replay struct {
 	byLink   [][]*adjacency
 	// journey is the room for the packet that is being followed.
 	journey journey
-	// bypasses is nil until the last event has been played.
-	bypasses map[turn]*bypass
+	// backupProbes is nil until the last event has been played.
+	backupProbes map[turn]*backupProbe
 	// pairs has the diverse services that a review has followed.
 	pairs []*service
 	// probes has all that there have been, and trips the number of each one's journey, side by side so that they stay in the cache.
@@ -187,9 +187,9 @@ func Measure(w *workload.Workload, reports []Report, writes ...Written) Record {
 	}
 	r.catchUp(calm)
 	r.now, r.StormChanges = calm, r.Changes
-	r.bypasses = map[turn]*bypass{}
+	r.backupProbes = map[turn]*backupProbe{}
 	for _, s := range r.services {
-		r.watchBypasses(s.path)
+		r.watchBackups(s.path)
 	}
 	for _, report := range reports {
 		r.hear(report)
@@ -268,9 +268,9 @@ func (r *replay) hear(report Report) {
 }
 
 func (r *replay) reviewEvents() {
-	bypassed, stopped := r.Bypassed, r.stopped
+	failedOver, stopped := r.FailedOver, r.stopped
 	r.review(true)
-	if hit := r.Bypassed - bypassed; r.stopped == stopped && hit > r.Harmless.Services {
+	if hit := r.FailedOver - failedOver; r.stopped == stopped && hit > r.Harmless.Services {
 		r.Harmless = Failure{r.now, hit}
 	}
 }
@@ -305,16 +305,16 @@ func (r *replay) follow(s *service) {
 	switch {
 	case r.now < 0:
 	case worked && s.works:
-		if r.byEvent && j.justBypassed {
-			r.Bypassed++
+		if r.byEvent && j.justFailedOver {
+			r.FailedOver++
 		}
 	case worked:
 		r.begin(s, j.loss)
 	case s.works && s.outage != nil:
 		r.end(s)
 	}
-	if moved && r.bypasses != nil {
-		r.watchBypasses(s.path)
+	if moved && r.backupProbes != nil {
+		r.watchBackups(s.path)
 	}
 }
 

@@ -123,7 +123,7 @@ func TestOutagesAreTimedByCause(t *testing.T) {
 	})
 	want := record{
 		Waits: waits{7 * sec, 2 * sec, 4 * sec, sec, 3 * sec}, Mended: waits{7 * sec}, Repaired: waits{2 * sec}, Restarted: waits{5 * sec},
-		Unprovoked: []string{"web at 40.000 s: s0 has no rule that forwards it", "web at 46.000 s: s0 sends it to a dark link with no bypass"},
+		Unprovoked: []string{"web at 40.000 s: s0 has no rule that forwards it", "web at 46.000 s: s0 sends it to a dark link with no backup path"},
 		Changes:    7, StormChanges: 2, End: end{Unprotected: 1}, Paths: path("s0 s1 s2 s3"), Followed: waits{49 * sec},
 	}
 	if !reflect.DeepEqual(got, want) {
@@ -144,17 +144,17 @@ func TestBackupsAreFollowed(t *testing.T) {
 		reports
 		want record
 	}{
-		"a cut and its repair": {events{cut, mend}, nil, record{Bypassed: 1, End: end{Protected: 1, Settled: new(0 * sec)}, Paths: path(direct)}},
+		"a cut and its repair": {events{cut, mend}, nil, record{FailedOver: 1, End: end{Protected: 1, Settled: new(0 * sec)}, Paths: path(direct)}},
 		"a dead switch": {
-			events{event(10, workload.SwitchDown, "s1", "")}, nil, record{Bypassed: 1, End: end{OffRoute: 1}, Paths: path("s0 s4 s3 s2 s3")},
+			events{event(10, workload.SwitchDown, "s1", "")}, nil, record{FailedOver: 1, End: end{OffRoute: 1}, Paths: path("s0 s4 s3 s2 s3")},
 		},
 		"a switch that is lit before it forwards": {
 			events{event(10, workload.SwitchDown, "s1", ""), event(12, workload.SwitchUp, "s1", "")}, reports{boot(13, 1), set(15, 1, roundLink)},
-			record{Bypassed: 1, Relapses: 1, Waits: waits{sec}, Mended: waits{sec}, Changes: 1, End: end{Protected: 1, Settled: new(3 * sec)}, Paths: path(direct)},
+			record{FailedOver: 1, Relapses: 1, Waits: waits{sec}, Mended: waits{sec}, Changes: 1, End: end{Protected: 1, Settled: new(3 * sec)}, Paths: path(direct)},
 		},
 		"a backup round the link, for want of the other": {
 			events{cut}, reports{set(1, 0, roundLink), remove(2, 0, roundSwitch)},
-			record{Bypassed: 1, Changes: 2, StormChanges: 2, End: end{OffRoute: 1}, Paths: path("s0 s4 s3 s2 s1 s2 s3")},
+			record{FailedOver: 1, Changes: 2, StormChanges: 2, End: end{OffRoute: 1}, Paths: path("s0 s4 s3 s2 s1 s2 s3")},
 		},
 		"a backup of another class": {
 			events{cut, mend}, reports{set(1, 0, with(ingress(0, east, east), func(r *segment.Rule) { r.Send.Class = 7 }))},
@@ -162,21 +162,21 @@ func TestBackupsAreFollowed(t *testing.T) {
 		},
 		"a backup that ends elsewhere, until it is mended": {
 			events{cut, mend}, reports{set(5, 1, segment.Backup{Failed: east, Hops: hops{west}}), set(27, 1, roundLink)},
-			record{Bypassed: 1, Changes: 2, StormChanges: 1, End: end{Protected: 1, Settled: new(7 * sec)}, Paths: path(direct)},
+			record{FailedOver: 1, Changes: 2, StormChanges: 1, End: end{Protected: 1, Settled: new(7 * sec)}, Paths: path(direct)},
 		},
 		"no backup of a backup, and no route": {
 			events{cut, event(12, workload.LinkDown, "s4", "w0")}, reports{set(-1, 4, segment.Backup{Failed: west, Hops: hops{east}})},
-			record{Bypassed: 1, End: end{Out: 1, Settled: new(0 * sec)}, Paths: path("")},
+			record{FailedOver: 1, End: end{Out: 1, Settled: new(0 * sec)}, Paths: path("")},
 		},
 		"a backup taken away in use": {
 			events{cut}, reports{remove(11, 0, roundSwitch)},
 			record{
-				Bypassed: 1, Changes: 1, Unprovoked: []string{"web at 11.000 s: s0 sends it to a dark link with no bypass"},
-				End: end{Out: 1, LeftOut: 1}, Violations: leftOut("s0 sends it to a dark link with no bypass"), Paths: path(""),
+				FailedOver: 1, Changes: 1, Unprovoked: []string{"web at 11.000 s: s0 sends it to a dark link with no backup path"},
+				End: end{Out: 1, LeftOut: 1}, Violations: leftOut("s0 sends it to a dark link with no backup path"), Paths: path(""),
 			},
 		},
 	} {
-		if c.want.Bypassed > 0 {
+		if c.want.FailedOver > 0 {
 			c.want.Harmless = delivery.Failure{At: cut.At, Services: 1}
 		}
 		got := measure(guarded(5, 1), c.events, slices.Concat(laid, c.reports))
@@ -188,7 +188,7 @@ func TestBackupsAreFollowed(t *testing.T) {
 
 func TestABundleProtectsItselfOnlyInTwoDucts(t *testing.T) {
 	n, cut := guarded(4, 2), events{event(10, workload.LinkDown, "s0", "e0")}
-	if got := measure(n, cut, nil); got.Bypassed != 1 || got.End != (end{Unprotected: 1}) {
+	if got := measure(n, cut, nil); got.FailedOver != 1 || got.End != (end{Unprotected: 1}) {
 		t.Errorf("in one duct: %+v", got)
 	}
 	for i, l := range n.Links {
@@ -198,7 +198,7 @@ func TestABundleProtectsItselfOnlyInTwoDucts(t *testing.T) {
 		t.Errorf("in two ducts: %+v", got)
 	}
 	narrowed := segment.Members{Adjacency: east, Ports: []string{"e0"}}
-	if got := measure(n, cut, reports{set(1, 0, narrowed), remove(14, 0, narrowed)}); got.Bypassed != 0 || !slices.Equal(got.Waits, waits{4 * sec}) {
+	if got := measure(n, cut, reports{set(1, 0, narrowed), remove(14, 0, narrowed)}); got.FailedOver != 0 || !slices.Equal(got.Waits, waits{4 * sec}) {
 		t.Errorf("with one member: %+v", got)
 	}
 }
@@ -246,7 +246,7 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		"none":                       {limits{AvoidSwitches: "s4", MaxCost: 30}, nil, ""},
 		"a leg that starts itself":   {reports: reports{set(1, 2, waypoint(0, east, west))}, want: "formed a loop"},
 		"a leg that goes round":      {reports: reports{set(1, 0, ingress(0, east, west, east, east))}, want: "formed a loop"},
-		"a backup that goes round":   {reports: backup(west, east, west, west, west), want: "formed a loop in a bypass"},
+		"a backup that goes round":   {reports: backup(west, east, west, west, west), want: "formed a loop in a backup path"},
 		"a leg past the waypoint":    {reports: reports{set(1, 0, ingress(1, east, east, east))}, want: "passed no firewall"},
 		"a waypoint with no filter":  {reports: reports{set(1, 2, with(waypoint(1, east), func(r *segment.Rule) { r.Filter = nil }))}, want: "passed no firewall"},
 		"a backup to no firewall":    {reports: append(backup(west), set(1, 4, waypoint(1, west))), want: "passed no firewall"},

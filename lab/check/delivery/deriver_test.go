@@ -85,7 +85,7 @@ func (w *world) upset() {
 
 // The judge and the product follow packets by code of their own, so each checks the other.
 func TestTheDeriversTablesAreJudgedAsTheProductFollowsThem(t *testing.T) {
-	var bypassed, mended, restarted, healed int
+	var failedOver, mended, restarted, healed int
 	for seed := range *seeds {
 		w := newWorld(t, mesh(rand.New(rand.NewPCG(seed, 2))), seed)
 		agree := func() delivery.Record {
@@ -112,7 +112,7 @@ func TestTheDeriversTablesAreJudgedAsTheProductFollowsThem(t *testing.T) {
 		}
 		w.settle()
 		got := agree()
-		bypassed, mended, restarted = bypassed+got.Bypassed, mended+len(got.Mended), restarted+len(got.Restarted)
+		failedOver, mended, restarted = failedOver+got.FailedOver, mended+len(got.Mended), restarted+len(got.Restarted)
 		if healed += got.Healed; len(got.Unprovoked) > got.Healed || got.LeftOut > 0 {
 			t.Errorf("seed %d: %q; %q", seed, got.Unprovoked, got.Violations)
 		}
@@ -121,8 +121,8 @@ func TestTheDeriversTablesAreJudgedAsTheProductFollowsThem(t *testing.T) {
 	if most := 1 + int(*seeds)/30; healed > most {
 		t.Errorf("%d halves of pairs were stopped just after they had healed, and at most %d are known", healed, most)
 	}
-	if min(bypassed, mended, restarted) == 0 {
-		t.Errorf("%d were bypassed, %d mended and %d restarted", bypassed, mended, restarted)
+	if min(failedOver, mended, restarted) == 0 {
+		t.Errorf("%d failed over, %d mended and %d restarted", failedOver, mended, restarted)
 	}
 }
 
@@ -147,8 +147,8 @@ func hurricane(tb testing.TB, switches, seconds int, bandwidth bool) *world {
 
 func TestAHurricaneEndsWithNoServiceLeftOut(t *testing.T) {
 	got := hurricane(t, 600, 5, false).measure()
-	if len(got.Violations)+len(got.Unprovoked) > 0 || got.Bypassed == 0 || got.Protected == 0 || got.Changes == 0 {
-		t.Errorf("%q; %q; %d bypassed, %d changes, %+v", got.Violations, got.Unprovoked, got.Bypassed, got.Changes, got.End)
+	if len(got.Violations)+len(got.Unprovoked) > 0 || got.FailedOver == 0 || got.Protected == 0 || got.Changes == 0 {
+		t.Errorf("%q; %q; %d failed over, %d changes, %+v", got.Violations, got.Unprovoked, got.FailedOver, got.Changes, got.End)
 	}
 }
 
@@ -158,8 +158,8 @@ func TestAHurricaneAmongFullLinksEndsWithNoneOverbooked(t *testing.T) {
 		w.step(31 * time.Second)
 		w.settle()
 	}
-	if got := w.measure(); len(got.Violations) > 0 || got.Overbooked > 0 || got.Bypassed == 0 || len(got.Unprovoked) > got.NoRoom {
-		t.Errorf("%q; %q; %d bypassed, %+v", got.Violations, got.Unprovoked, got.Bypassed, got.End)
+	if got := w.measure(); len(got.Violations) > 0 || got.Overbooked > 0 || got.FailedOver == 0 || len(got.Unprovoked) > got.NoRoom {
+		t.Errorf("%q; %q; %d failed over, %+v", got.Violations, got.Unprovoked, got.FailedOver, got.End)
 	}
 }
 
@@ -173,7 +173,7 @@ func BenchmarkHurricane(b *testing.B) {
 		got = w.measure()
 	}
 	slices.Sort(got.Waits)
-	b.Logf("%d services, %d events, %d reports: %d bypassed; %d waits, the longest %v; %d relapses; %d unprovoked %q; %d changes; %+v; %q",
-		len(got.Paths), len(w.events), len(w.reports), got.Bypassed, len(got.Waits), slices.Max(append(got.Waits, time.Duration(0))), got.Relapses,
+	b.Logf("%d services, %d events, %d reports: %d failed over; %d waits, the longest %v; %d relapses; %d unprovoked %q; %d changes; %+v; %q",
+		len(got.Paths), len(w.events), len(w.reports), got.FailedOver, len(got.Waits), slices.Max(append(got.Waits, time.Duration(0))), got.Relapses,
 		len(got.Unprovoked), got.Unprovoked[:min(3, len(got.Unprovoked))], got.Changes, got.End, got.Violations)
 }

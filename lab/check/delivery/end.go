@@ -11,12 +11,12 @@ import (
 type End struct {
 	// Out counts those that do not work, and LeftOut those of them that have a route with room, within their constraints.
 	Out, LeftOut int
-	// OffRoute counts those that work by a bypass, or by a path that costs more than their route. One may go by the waypoints of its reverse,
+	// OffRoute counts those that work by a backup path, or by a path that costs more than their route. One may go by the waypoints of its reverse,
 	// and one with a bandwidth round full links.
 	OffRoute int
 	// Overbooked counts the directions of links whose working paths have more bandwidth than the capacity.
 	Overbooked int
-	// Protected counts those whose every link has a whole bypass that shares no risk with it. Unprotected
+	// Protected counts those whose every link has a whole backup path that shares no risk with it. Unprotected
 	// counts those with a link that could have one, and has none.
 	Protected, Unprotected int
 	// Settled is the time from the last event until the last change to a path, or until its links were protected.
@@ -31,20 +31,20 @@ type Path struct {
 	Path string
 }
 
-// bypass is a probe of the way round one turn, whether or not that is dark.
-type bypass struct {
+// backupProbe is a probe of the way round one turn, whether or not that is dark.
+type backupProbe struct {
 	probe
 	whole bool
 }
 
-// watchBypasses probes those of a path's turns that nothing probes yet.
-func (r *replay) watchBypasses(path []turn) {
+// watchBackups probes those of a path's turns that nothing probes yet.
+func (r *replay) watchBackups(path []turn) {
 	for _, t := range path {
-		if r.bypasses[t] != nil {
+		if r.backupProbes[t] != nil {
 			continue
 		}
-		b := new(bypass)
-		r.bypasses[t] = b
+		b := new(backupProbe)
+		r.backupProbes[t] = b
 		r.launch(&b.probe, func() {
 			r.watch(&t.watchers, &b.probe)
 			whole := len(t.members) > 0 && !slices.ContainsFunc(t.members, func(link int) bool { return !r.survives(&b.probe, t, link) })
@@ -94,7 +94,7 @@ func (r *replay) judgeEnd(calm time.Duration) {
 		bare, exposed := false, false
 		last = max(last, s.changed)
 		for _, t := range s.path {
-			if b := r.bypasses[t]; b.whole {
+			if b := r.backupProbes[t]; b.whole {
 				last = max(last, b.changed)
 			} else {
 				bare, exposed = true, exposed || !slices.ContainsFunc(t.members, isSpur)

@@ -40,8 +40,8 @@ type journey struct {
 	// filters has the switches whose filters it passed.
 	filters []int
 	// exit is nil unless it was delivered, at the trail's end.
-	exit         *exit
-	justBypassed bool
+	exit           *exit
+	justFailedOver bool
 	// misfit says that a rule for another prefix took it. A switch may or may not drop it there, so it is followed on.
 	misfit bool
 	loss   loss
@@ -176,7 +176,7 @@ func (r *replay) cross(p *probe, j *journey, a *adjacency, cut func(link int) bo
 	near, far, shut := &r.stations[a.from], &r.stations[a.peer], false
 	for _, link := range a.members {
 		if !r.lit[link] {
-			j.justBypassed = j.justBypassed || r.fell[link] == r.now
+			j.justFailedOver = j.justFailedOver || r.fell[link] == r.now
 		} else if (cut == nil || !cut(link)) && !slices.Contains(near.barred, link) {
 			lit, j.links = true, append(j.links, link)
 			shut = shut || slices.Contains(far.barred, link) || len(near.faults)+len(far.faults) > 0 && (near.isShut(r.portOf(a.from, link)) || far.isShut(r.portOf(a.peer, link)))
@@ -205,7 +205,7 @@ func (r *replay) takeBackup(p *probe, j *journey, t turn, cut func(link int) boo
 		e, skipsNext = lookUp(0), false
 	}
 	if e.action == nil {
-		return false, j.lose("sends it to a dark link with no bypass", max(wiped, e.wiped))
+		return false, j.lose("sends it to a dark link with no backup path", max(wiped, e.wiped))
 	}
 	first := len(j.switches) - 1
 	for _, number := range e.hops {
@@ -215,11 +215,11 @@ func (r *replay) takeBackup(p *probe, j *journey, t turn, cut func(link int) boo
 		}
 		for i := first + 1; i < len(j.switches); i++ {
 			if j.switches[i-1] == a.from && j.switches[i] == a.peer {
-				j.fault = "formed a loop in a bypass"
+				j.fault = "formed a loop in a backup path"
 			}
 		}
 		if lit, arrived := r.cross(p, j, a, cut); !lit {
-			return false, j.lose("sends it to a dark link of its bypass", r.lastFell(a))
+			return false, j.lose("sends it to a dark link of its backup path", r.lastFell(a))
 		} else if !arrived {
 			return false, false
 		}

@@ -16,9 +16,9 @@ import (
 type Services struct {
 	Planned    int      `json:"planned"`
 	Restored   Spread   `json:"restored_ms"`
-	Bypassed   int      `json:"bypassed"`
+	FailedOver int      `json:"bypassed"`
 	Rerouted   Spread   `json:"unbypassed_ms"`
-	Unbypassed int      `json:"unbypassed"`
+	Outages    int      `json:"unbypassed"`
 	Relapses   int      `json:"relapses"`
 	Slowest    []string `json:"slowest,omitempty"`
 
@@ -57,9 +57,9 @@ func (s *Services) headline() string {
 	if s.SettledS != nil {
 		end = fmt.Sprintf("settled %.1f s after the storm", *s.SettledS)
 	}
-	return fmt.Sprintf("services     %d; restored p50 %.1f ms, p99 %.1f ms; %d hits bypassed, and %d others with p99 %.1f ms\n"+
+	return fmt.Sprintf("services     %d; restored p50 %.1f ms, p99 %.1f ms; %d hits failed over, and %d others with p99 %.1f ms\n"+
 		"rules        %.2f changes an update, which broke %d working paths; %s",
-		s.Planned, s.Restored.P50, s.Restored.P99, s.Bypassed, s.Unbypassed, s.Rerouted.P99, s.ChangesPerUpdate, s.Unprovoked, end)
+		s.Planned, s.Restored.P50, s.Restored.P99, s.FailedOver, s.Outages, s.Rerouted.P99, s.ChangesPerUpdate, s.Unprovoked, end)
 }
 
 func noServices() *delivery.Record { return nil }
@@ -109,7 +109,7 @@ func (r *Result) measureServices(m *delivery.Record, w *workload.Workload) {
 	r.Violations, r.ending.paths, r.ending.followed = append(r.Violations, m.Violations...), m.Paths, m.Followed
 	r.Services = &Services{
 		Planned:  len(w.Network.Services),
-		Restored: spread(append(make([]time.Duration, m.Bypassed), m.Waits...)), Bypassed: m.Bypassed, Rerouted: spread(m.Waits), Unbypassed: len(m.Waits), Relapses: m.Relapses, Slowest: m.Slowest,
+		Restored: spread(append(make([]time.Duration, m.FailedOver), m.Waits...)), FailedOver: m.FailedOver, Rerouted: spread(m.Waits), Outages: len(m.Waits), Relapses: m.Relapses, Slowest: m.Slowest,
 		HarmlessAtS: seconds(m.Harmless.At), HarmlessServices: m.Harmless.Services,
 		CutToPath: spread(m.Mended), Mended: len(m.Mended), Repaired: len(m.Repaired), RestartOut: spread(m.Restarted), Restarted: len(m.Restarted),
 		Unprovoked: len(m.Unprovoked), FirstUnprovoked: m.Unprovoked[:min(len(m.Unprovoked), 10)], Healed: m.Healed, NoRoom: m.NoRoom, Overtaken: m.Overtaken,

@@ -10,11 +10,11 @@ policies west,east,firewall; services pay,10.2.0.0/24,w,e back,10.1.0.0/24,e,w
 lab; mirror; must mirror_fresh; must await 30 holds '.protected == 2' service status
 later=$(ctl service status --json | jq .version); sleep 8; stop mirror; mirror; must mirror_fresh
 for version in $(seq $later); do first=$(past $version); [ "$(jq '.carrying > .protected' <<< "$first")" = true ] && break; done
-[ $version -lt $((later - 2)) ] || unfit "no version has a service with no bypass"
+[ $version -lt $((later - 2)) ] || unfit "no version has a service with no backup path"
 past $((later - 1)) > /dev/null # The mirror keeps the last two versions that it has rebuilt.
 control && other=1 || other=$later
 echo "version $version: $first"; echo "version $other: $(past $other)"
 again=$(past $version); echo "version $version: $again"
 [ -n "$again" ] || unfit "the mirror does not answer"
 [ "$again" = "$first" ] && right "the version has one status"
-bug "a service that had no bypass is called protected"
+bug "a service that had no backup path is called protected"
