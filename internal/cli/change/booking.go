@@ -142,6 +142,16 @@ func (b *booking) holding(i int, r route.Route, rate int64) *holding {
 	return &holding{Route: r, lanes: room.Lanes(b.terms[i], r), rate: rate}
 }
 
+// joins reports whether a route has a service's ends.
+func (b *booking) joins(i int, r route.Route) bool {
+	return r.Switches[0] == uint32(b.services[i].From) && r.Switches[len(r.Links)] == uint32(b.services[i].To)
+}
+
+// allows reports whether a service may have a route, drains aside: those links are down.
+func (b *booking) allows(i int, r route.Route) bool {
+	return b.joins(i, r) && b.terms[i].Judge(r, math.MaxInt64) == lawful.None
+}
+
 // hold gives a service another holding, or none.
 func (b *booking) hold(i int, h *holding) {
 	if _, moved := b.former[i]; !moved {

@@ -24,6 +24,8 @@ type Cabling struct {
 	written []plan.Service
 	// idle has the switches that take no services. A change's file does not keep them.
 	idle map[ident.Switch]bool
+	// laid has the services' statuses by their whole names, or is nil. A change's file does not keep them either.
+	laid map[string]*client.ServiceStatus
 }
 
 // CablingOf takes the network of some version with its switches' conditions and its applications' services, and a plan that numbers its

@@ -10,9 +10,8 @@ import (
 )
 
 // crowd finds each failure's shortage, on all cores. It must follow tally. It returns the services that have no room already.
-func (s *simulator) crowd(ctx context.Context) (waiting []string) {
-	whole := newBooking(s.world, s.services)
-	waiting = whole.admit()
+func (s *simulator) crowd(ctx context.Context, cabling *Cabling) []string {
+	whole, waiting := cabling.booked(s.world)
 	whole.mark()
 	crossing := make([][]int, s.Plan.NumLinks())
 	for i, h := range whole.held {

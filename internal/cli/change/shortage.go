@@ -1,7 +1,6 @@
 package change
 
 import (
-	"math"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
@@ -20,11 +19,11 @@ type Shortage struct {
 
 // shortageOf returns that of a change from one world to another. It also names the services that would start to wait for room.
 func (p *Proposal) shortageOf(before, after *world) (short Shortage, waiting []string) {
-	if !p.Next.HasCapacities() || !p.BearsOnRoutes() {
+	if !p.Cabling.sold(p.Next) || !p.BearsOnRoutes() {
 		return Shortage{}, nil
 	}
-	was, is := newBooking(before, p.Cabling.services(p.Base)), newBooking(after, p.Cabling.services(p.Next))
-	waited := was.admit()
+	was, waited := p.Cabling.booked(before)
+	is := newBooking(after, p.Cabling.services(p.Next))
 	broken := is.inherit(was)
 	is.mark()
 	short = is.repair(broken, func(string) bool { return false })
@@ -40,7 +39,7 @@ func (b *booking) inherit(was *booking) (broken []int) {
 	}
 	for i, s := range b.services {
 		h := former[s.Name]
-		if h == nil || h.Switches[0] != uint32(s.From) || h.Switches[len(h.Links)] != uint32(s.To) {
+		if h == nil || !b.joins(i, h.Route) {
 			continue
 		}
 		r, rate, wired := route.Route{Switches: h.Switches}, min(h.rate, int64(s.Bandwidth)), true
@@ -50,7 +49,7 @@ func (b *booking) inherit(was *booking) (broken []int) {
 				r.Links, r.Cost = append(r.Links, id), r.Cost+uint64(b.carrying.At(id))
 			}
 		}
-		if !wired || b.terms[i].Judge(r, math.MaxInt64) != lawful.None || !b.take(i, b.holding(i, r, rate)) { // By then no drain holds: those are down.
+		if !wired || !b.allows(i, r) || !b.take(i, b.holding(i, r, rate)) {
 			b.hold(i, &holding{Route: route.Route{Switches: []uint32{uint32(s.From), uint32(s.To)}, Links: []uint32{spoilt}}, rate: rate})
 		}
 		if slices.ContainsFunc(b.held[i].Links, b.down) {

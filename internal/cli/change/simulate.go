@@ -21,7 +21,7 @@ type Simulation struct {
 	// Services counts the plan's and the applications', and Unrouted names those that have no route already.
 	Services int      `json:"services"`
 	Unrouted []string `json:"unrouted"`
-	// Waiting names those that have a route, and no room on any.
+	// Waiting names those that have a route, and no room on any for their whole bandwidth.
 	Waiting []string `json:"waiting,omitempty"`
 	// Deaf names the switches that take no new rules. Routes through them count, though the controllers may be unable to lay those.
 	Deaf []string `json:"taking_no_rules"`
@@ -60,8 +60,8 @@ func Simulate(ctx context.Context, p *plan.Plan, cabling *Cabling, now time.Time
 	s.sever()
 	s.constrain(ctx)
 	r := s.tally()
-	if p.HasCapacities() {
-		r.Waiting = s.crowd(ctx)
+	if cabling.sold(p) {
+		r.Waiting = s.crowd(ctx, cabling)
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()

@@ -130,5 +130,15 @@ func judgeDrain(ctx context.Context, cluster Cluster, p *change.Proposal) error 
 	if live.Cabling, err = cablingOf(ctx, cluster, p.Base, network, asOf, len(p.Next.Services()) > 0); err != nil {
 		return err
 	}
-	return change.Together(change.CheckClock(asOf.Time, time.Now()), change.CheckDrain(&live, asOf.Time))
+	clock := change.CheckClock(asOf.Time, time.Now())
+	readPathsInHaste(ctx, cluster, &live)
+	return change.Together(clock, change.CheckDrain(&live, asOf.Time))
+}
+
+// readPathsInHaste is readPaths for a drain, which must not wait for busy controllers to list every service. It can be judged without.
+func readPathsInHaste(ctx context.Context, cluster Cluster, p *change.Proposal) {
+	const patience = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = readPaths(ctx, cluster, p.Base, p.Cabling)
 }

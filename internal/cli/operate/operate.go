@@ -34,6 +34,8 @@ type Cluster interface {
 	Hold(context.Context, ...client.ReadOption) (client.AsOf, error)
 	Release(version uint64)
 	Written(context.Context, *plan.Plan, ...client.ReadOption) ([]plan.Service, error)
+	PlannedServices(context.Context, ...client.ReadOption) ([]*client.ServiceStatus, client.AsOf, error)
+	ListServices(_ context.Context, application string, _ ...client.ReadOption) ([]*client.ServiceStatus, client.AsOf, error)
 	ServicesVia(_ context.Context, sw, port string, _ ...client.ReadOption) ([]*client.ServiceStatus, client.AsOf, error)
 	// Bypassing is read.Bypassing.
 	Bypassing(_ context.Context, _ *plan.Plan, services, written []plan.Service) (bypassing, doubtful []plan.Service, _ error)

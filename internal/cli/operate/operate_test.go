@@ -50,6 +50,8 @@ type cluster struct {
 	written []plan.Service
 	// switches has those of which the view says anything.
 	switches []*client.Switch
+	// laid has the statuses of the services that have any.
+	laid []*client.ServiceStatus
 	// via answers for the services at a switch or port.
 	via func(sw, port string) ([]*client.ServiceStatus, error)
 	// dead names the controllers that do not answer.

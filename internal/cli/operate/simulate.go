@@ -29,7 +29,7 @@ func (r simulation) print(line printer) {
 		line("Left out, as they have NO ROUTE NOW: %s", change.Some(r.Unrouted))
 	}
 	if len(r.Waiting) > 0 {
-		line("Not counted in the loads, as they have NO ROOM NOW: %s", change.Some(r.Waiting))
+		line("These have NO ROOM NOW for their bandwidth: %s", change.Some(r.Waiting))
 	}
 	if len(r.Deaf) > 0 {
 		line("More may be lost, as these switches take no new rules: %s", change.Some(r.Deaf))
@@ -103,5 +103,20 @@ func viewAt(ctx context.Context, cluster Cluster, version client.ReadOption) (*p
 		return nil, nil, err
 	}
 	cabling, err := liveCabling(ctx, cluster, p, len(p.Services()) > 0, version)
-	return p, cabling, err
+	if err != nil {
+		return nil, nil, err
+	}
+	return p, cabling, readPaths(ctx, cluster, p, cabling, version)
+}
+
+// readPaths tells a cabling where the services lie.
+func readPaths(ctx context.Context, cluster Cluster, p *plan.Plan, cabling *change.Cabling, options ...client.ReadOption) error {
+	return cabling.ReadPaths(p, func(application string) (statuses []*client.ServiceStatus, err error) {
+		if application == "" {
+			statuses, _, err = cluster.PlannedServices(ctx, options...)
+		} else {
+			statuses, _, err = cluster.ListServices(ctx, application, options...)
+		}
+		return statuses, err
+	})
 }

@@ -1,9 +1,12 @@
 package operate
 
 import (
+	"context"
+	"slices"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
 func TestSimulateNamesWhatEachFailureWouldLose(t *testing.T) {
@@ -28,7 +31,29 @@ func TestSimulateAndThePreviewsNameTheServicesThatFindNoRoom(t *testing.T) {
 	s.says("cairnctl plan draft lower --capacity fw,2,50M", "STOPPED, for want of room: b\n")
 	s.says("cairnctl plan draft raise --service a,10.0.0.0/8,e2,w2,bandwidth=200M", "has room for their bandwidth: a\n")
 	s.change("--service c,12.0.0.0/8,e2,w2,bandwidth=60M", "has room for their bandwidth: c\n")
-	s.says("cairnctl simulate", "NO ROOM NOW: c\n")
+	s.says("cairnctl simulate", "NO ROOM NOW for their bandwidth: c\n")
 	s.change("--capacity fw,2,200M")
 	s.says("cairnctl drain w2 3"+onCallKey, "certified")
+}
+
+func (c *cluster) PlannedServices(ctx context.Context, _ ...client.ReadOption) ([]*client.ServiceStatus, client.AsOf, error) {
+	return c.ListServices(ctx, "")
+}
+
+func (c *cluster) ListServices(_ context.Context, application string, _ ...client.ReadOption) ([]*client.ServiceStatus, client.AsOf, error) {
+	return slices.DeleteFunc(slices.Clone(c.laid), func(s *client.ServiceStatus) bool { return s.Application != application }), client.AsOf{}, nil
+}
+
+// Placed afresh, a would have the direct link. It lost that to b while it was down.
+func TestSimulateAndADrainGoByThePathsThatTheServicesHave(t *testing.T) {
+	s := founded(t)
+	s.change("--capacity w2,3,100M --capacity fw,2,100M --service a,10.0.0.0/8,e2,w2,bandwidth=60M --service b,11.0.0.0/8,e2,w2,bandwidth=60M")
+	s.cluster.laid = []*client.ServiceStatus{{Name: "a", Path: []string{"e2", "fw", "w2"}}, {Name: "b", Path: []string{"e2", "w2"}}}
+	s.says("cairnctl simulate --each link", "link w2:3 - e2:3 leaves no room for 1: b\n")
+	s.says("cairnctl drain w2 3 --dry-run", "STOPPED, for want of room: b\n")
+	s.refuses("cairnctl drain w2 3"+onCallKey, "has room for b,")
+	s.change("--service a,10.0.0.0/8,e2,w2,bandwidth=90M")
+	s.cluster.laid[0] = &client.ServiceStatus{Name: "a", Path: []string{"e2", "w2"}, Reason: "not_raised"}
+	s.cluster.down = append(s.cluster.down, netfile.Port{Switch: "fw", Name: "2"})
+	s.says("cairnctl simulate", "NO ROOM NOW for their bandwidth: a\n")
 }
