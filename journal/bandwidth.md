@@ -15,7 +15,7 @@ So a refusal is written into the view, as an ingress rule that drops and names t
 Stopping a service to undo overbooking writes the same rule.
 
 The order is that of the services' numbers, which needed no new field. The ring of applications' numbers wraps, so once in its size a new service comes before the old ones.
-Who gives way is also by number. By the date of the rules, a service that a newcomer had crowded off its backup would have been the one to stop.
+Who gives way was at first by number too, and is [no longer](#who-gives-way). By the date of the rules, a service that a newcomer had crowded off its backup would have been the one to stop.
 
 ## What the property test found
 
@@ -56,3 +56,31 @@ Those that waited then cost 58 ms a round, so they are now tried a quarter as of
 - The checks before a drain or a change of the plan take no notice of capacity.
 - Meters of rules that went while an agent was down stay in the bridge, unused. Another program's change of a meter's rate is not seen until the agent reconnects.
 - NetBox's cables and ONOS's links have no rate, so those imports give none.
+
+## Who gives way
+
+A national drill with bandwidths "broke" 1,114 working paths, and settled after 71 s. I (a model) played its storm on the deriver's simulated cluster with the lab's judge, and looked at each link where a service was stopped.
+
+**Every break was a stop for lack of room.** The storm ends with ducts still cut. A ring's other way then has a link that the generator filled exactly, such as one of 1M, now asked for 1,572M.
+At a tenth of the size, no service on any of those links had another path. So this workload cannot meet both "no link stays overbooked" and "no working path breaks". The first was kept, and `unprovoked_no_room` now counts the stops apart.
+
+Three things were wrong all the same:
+
+- The highest numbers were stopped until the rest fitted. That stopped small services which fitted once a large one had gone, and they came back seconds later.
+- A service that had never left its path was stopped for another's repair, if its number was higher.
+- Eight such services that could not move ended the search. The repair was then never asked, though its own link had returned. Only a test shows this one.
+
+| Seed 7, 30 s of storm, 200,000 services; one simulated run each | Stopped | Down at the end | Stopped on the path that they had before the storm | Settled after |
+|---|--:|--:|--:|--:|
+| By number, until the rest fit | 637 | 324 | not counted | 76 s |
+| By number, keeping all that fit | 352 | 323 | 77 | 76 s |
+| **By when they came to the link, keeping all that fit** | 434 | 423 | 8 | 70 s |
+
+The last leaves **a third more services down**. I chose it since a customer whose path never failed should not pay for another's cut. On three seeds at a tenth of the size it left 173 down against 154, and stopped 2 on their old paths against 32.
+Paths that came within 10 s of each other still go by number, so a new service that races a move or a reboot does not win.
+It has a second cost, which was not measured: a stopped repair does not wait for the link that heals, so only the periodic retries find its old path again.
+
+**Settling in 30 s is out of reach while a stop waits for 30 s.** At a tenth of the size, a wait of 10 s settled in 22 s against 42, with as many stops. It was not taken: the alert would often miss an overbooking so short, and a service would stop for a failure that is mended in 20 s.
+
+A drill on real processes at a tenth of the size, at 566c1b5f, stopped 40, all for lack of room. It settled after 41 s, and `unbypassed_ms` had a p99 of 388.
+The simulated national p99 was 636 ms before and after. So the drill's 4.4 s was not reproduced. A stop counts as a wait to the end of the drill, which would explain it only if stops were over 1% of the waits.

@@ -96,9 +96,9 @@ func (x *index) leewayOf(t *turn) (l leeway, ok bool) {
 	return l, l.Leeway != nil
 }
 
-// unlawfulBackups returns the places of those that a fresh chain with constraints would take at its crossings, and may not.
+// unlawfulBackups returns the places of those that a chain of the present constraints would take at its crossings, and may not.
 func (x *index) unlawfulBackups(b *book, chain *fabric.Chain, cost uint64, crossings []fabric.Crossing) (places []fabric.Place) {
-	class := b.Class(&chain.Chain)
+	class := b.Class(chain)
 	for _, c := range crossings {
 		key, hops := x.Backup(c)
 		if c.BackupKey = key; hops == nil || c.Class != class {
@@ -125,7 +125,7 @@ func (x *index) clearing(b *book, c *fabric.Chain, l layout) (steps []step) {
 	var crossings []fabric.Crossing
 	for i, leg := range l.legs {
 		x.Extend(&path, l.stops[i].Switch, leg)
-		crossings, _, _ = x.AppendCrossings(crossings, l.stops[i].Switch, b.Class(&c.Chain), leg)
+		crossings, _, _ = x.AppendCrossings(crossings, l.stops[i].Switch, b.Class(c), leg)
 	}
 	for _, at := range x.unlawfulBackups(b, c, path.Cost, crossings) {
 		e, _, _ := x.Entry(at)

@@ -215,7 +215,7 @@ func TestAPathTakesNoBackupThatWasLaidForAnotherOfItsClass(t *testing.T) {
 			}
 		}
 		s.Constraints = plan.ConstraintsOf(second)
-		if class := f.Terms(&s).Class(new(segment.Chain)); bits>>16 == 0 {
+		if class := f.Terms(&s).Class(&fabric.Chain{Number: s.ID}); bits>>16 == 0 {
 			seen[class] = second
 		} else {
 			first = seen[class]
@@ -382,4 +382,30 @@ func TestNoBackupGoesOnRoundALinkThatHasLeftThePlan(t *testing.T) {
 	w.settle()
 	w.expect("")
 	w.expectStatus(fabric.Stopped, fabric.Rewired, "a", "")
+}
+
+// A new to_mac gives a service a new number. Its old chain stands in, since the last switch takes no rule.
+func TestAChainThatStandsInTakesNoBackupThroughADuctThatItMustAvoid(t *testing.T) {
+	for _, c := range []*pb.ServiceConstraints{{AvoidDucts: []string{"d"}}, {AvoidDucts: []string{"d"}, MaxCost: 100}} {
+		n := network("b-y a-z a-b b-z")
+		n.Links[0].Ducts = "d"
+		w := newWorld(t, n, 1)
+		s := shop{w, w.Grant(&pb.PlanGrant{Name: "shop"})}
+		spec := s.spec("p", "10.0.0.0/8", "a")
+		spec.Constraints = c
+		w.commit(time.Millisecond, s.app.Sign(&pb.Operation{Put: spec}))
+		w.settle()
+		w.device("z").deaf, spec.ToMac = true, "02:00:00:00:00:02"
+		w.commit(time.Millisecond, s.app.Sign(&pb.Operation{Put: spec}))
+		w.cut[w.link("a", "z")] = true
+		w.tick()
+		s.stands("p: a b z")
+		l := w.link("b", "z")
+		w.edit(&pb.PlanEdit{
+			Unwire: []*pb.PlanPort{{Switch: uint32(l.a), Port: l.aPort}},
+			Wire:   []*pb.PlanLink{{A: uint32(l.a), APort: l.aPort, B: uint32(l.b), BPort: l.bPort, Floor: 10, Ducts: "d"}},
+		})
+		w.tick()
+		s.stands("p: ")
+	}
 }

@@ -391,7 +391,7 @@ func TestNoTwoOwnersShareAClass(t *testing.T) {
 	f, s, owners := fabric.New(w.View), *w.pay(), map[segment.Class]bool{}
 	s.Constraints = plan.ConstraintsOf(&pb.ServiceConstraints{AvoidSwitches: []string{"b"}})
 	for s.Owner = 0; s.Owner <= plan.MaxGrants; s.Owner++ {
-		class := f.Terms(&s).Class(new(segment.Chain))
+		class := f.Terms(&s).Class(&fabric.Chain{Number: s.ID})
 		if owners[class>>19] || class <= segment.Unprotected {
 			t.Fatalf("owner %d has the class %x", s.Owner, class)
 		}

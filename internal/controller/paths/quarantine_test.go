@@ -1,12 +1,14 @@
 package paths_test
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/controller/paths"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -162,4 +164,19 @@ func TestARepairStopsNoHealedPathThoughALinkIsShutLate(t *testing.T) {
 	w.expect("a m z")
 	w.deliver()
 	known.Bug(t, "late-shut-overtakes-repair", "services that are stopped", w.down(), 1)
+}
+
+func TestOpeningABundleAtOneEndStopsNoPathOnItsBackup(t *testing.T) {
+	n := network("y-a a-z a-b b-z")
+	n.Links = append(n.Links, netfile.Link{A: "a", APort: "z2", B: "z", BPort: "a2", Cost: 10})
+	n.Services = []netfile.Service{{Name: "pay", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "y", To: "z"}}
+	w := newWorld(t, n, 1)
+	w.settle()
+	for _, end := range [][2]string{{"a", "z"}, {"a", "z2"}, {"z", "a"}, {"z", "a2"}} {
+		w.shutLate(end[0], end[1])
+	}
+	w.expect("y a b z")
+	w.device("y").deaf, w.device("z").deaf = true, true
+	w.tick()
+	known.Bug(t, "opened-bundle-meets-shut-end", "working paths stopped", w.down(), 1)
 }

@@ -213,9 +213,9 @@ func (x *index) judge(s *service) (j judgement) {
 		j.outdated, j.unfinished = true, true
 	}
 	if j.unsure = j.unsure && !j.whole; b.Fresh(c) {
-		j.class = b.Class(&c.Chain)
+		j.class = b.Class(c)
 	}
-	if b.Fresh(c) && b.Limits != nil {
+	if b.Limits != nil && c.Terms == b.Digest { // One of former constraints takes no backups at all.
 		j.cost = x.Reach(c).Cost
 		j.condemned = append(j.condemned, x.unlawfulBackups(b, c, j.cost, j.crossings)...)
 	}

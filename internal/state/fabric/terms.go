@@ -139,13 +139,15 @@ func (id Identity) Stop(sw ident.Switch, r *segment.Rule) (stop int, ok bool) {
 	return 0, false
 }
 
-// Class returns that of the packets of a chain that was made under these terms. An owner's services that only avoid the same things share
+// Class returns that of the packets of a chain that was made under these constraints. An owner's services that only avoid the same things share
 // one. What a cost or a partner allows depends on the path, so there each chain has its own.
-func (t *Terms) Class(c *segment.Chain) segment.Class {
+func (t *Terms) Class(c *Chain) segment.Class { return t.class(c.Number, &c.Chain) }
+
+func (t *Terms) class(number uint32, c *segment.Chain) segment.Class {
 	if t.Limits == nil {
 		return segment.Unconstrained
 	}
-	hash := t.hash(t.Service.ID, c, forClass)
+	hash := t.hash(number, c, forClass)
 	if t.Limits.MaxCost == 0 && t.Service.DiverseFrom() == "" {
 		hash = first64(sha256.Sum256(append(t.fabric.seed[:len(t.fabric.seed):len(t.fabric.seed)], t.Service.Constraints...)))
 	}
@@ -173,7 +175,7 @@ func (t *Terms) Rule(c *segment.Chain, stop int, hops segment.Hops) segment.Rule
 	if stop == len(c.Stops)-1 {
 		r.Deliver = &segment.Delivery{Circuit: circuit(s.Out), MAC: s.ToMAC}
 	} else {
-		r.Send = &segment.Send{Leg: t.Leg(s.ID, c, stop), Class: t.Class(c), Hops: hops}
+		r.Send = &segment.Send{Leg: t.Leg(s.ID, c, stop), Class: t.class(s.ID, c), Hops: hops}
 	}
 	return r
 }
