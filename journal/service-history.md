@@ -57,7 +57,7 @@ a view inherits its table of links only if its parent has derived that, so every
 
 ## What counts as a change
 
-A new state, path or definition does. So does a new reason while it is down, since a dark port can follow a cut link. A new reason while it is unprotected does not:
+A new state, path or definition does. So does a new reason while it is down, since a dark port can follow a cut link, and a raise that waits for room. Another new reason while it is unprotected does not:
 after a reroute the backups come one by one, and each would be a line.
 
 What is not known is a change too, to `unknown`, so the lengths add up to the span. The last state is not stretched over a time in which nothing was certified,

@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/mirror/archive"
 	"github.com/cairn-sdn/cairn/internal/query/census"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -23,11 +24,11 @@ type step struct {
 	recovered bool
 }
 
-// matters reports whether a step changes the service, its state, its path, or why it is down.
+// matters reports whether a step changes the service, its state, its path, why it is down, or whether it has its bandwidth.
 func (s step) matters() bool {
-	was, is := s.was.Info, s.is.Info
+	was, is, short := s.was.Info, s.is.Info, fabric.NotRaised.Name()
 	return s.was.Service != s.is.Service || was.GetState() != is.GetState() || !slices.Equal(was.GetPath(), is.GetPath()) ||
-		is.GetState() == "down" && faultOf(was) != faultOf(is)
+		is.GetState() == "down" && faultOf(was) != faultOf(is) || (was.GetReason() == short) != (is.GetReason() == short)
 }
 
 func (s step) change() *pb.ServiceChange {
@@ -88,6 +89,9 @@ func linkCauses(links []*pb.LinkInfo) (causes []string) {
 			return append(causes, fmt.Sprintf("%d more of its links changed", len(links)-most))
 		}
 		now, _, _ := strings.Cut(cmp.Or(l.Why, "usable"), ": ")
+		if l.Up && !l.Usable {
+			now = "out of use (" + now + ")"
+		}
 		causes = append(causes, fmt.Sprintf("link %s:%s to %s:%s is now %s", l.A, l.APort, l.B, l.BPort, now))
 	}
 	return causes
