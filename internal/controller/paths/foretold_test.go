@@ -229,7 +229,7 @@ func TestAHandOverIsLostWithTheChangeThatForbidsItAndThePreviewSaysSo(t *testing
 	}
 }
 
-// Which of several services gives way can depend on where earlier events left them, so a few answers may differ.
+// A status tells neither which of two parallel links a path takes, nor a former bandwidth, so a few answers may differ.
 func TestSimulationsAndPreviewsNameTheServicesThatTheControllersStopForWantOfRoom(t *testing.T) {
 	t.Parallel()
 	var trials, short, differing int
@@ -246,13 +246,27 @@ func TestSimulationsAndPreviewsNameTheServicesThatTheControllersStopForWantOfRoo
 			w.commit(time.Millisecond, app.Sign(viewtest.Put(fmt.Sprint(i), carries, pick(rng, n.Switches...).Name, pick(rng, n.Switches...).Name)))
 			w.settle()
 		}
+		for range 2 { // After a failure and a raise, services lie elsewhere than they would afresh.
+			w.cut[wireOf(pick(rng, w.links()...))] = true
+			w.outlastOverbooking()
+			clear(w.cut)
+			w.settle()
+			s, _ := w.View.Service(app.ID, fmt.Sprint(rng.IntN(12)))
+			s.Bandwidth += 20 * mega
+			w.commit(time.Millisecond, app.Sign(&pb.Operation{Put: w.View.Plan().Spec(s)}))
+			w.settle()
+		}
 		conditions := w.hinder(n)
-		w.settle()
-		w.report(time.Minute, 1)
-		w.settle()
+		w.outlastOverbooking()
 		carried := slices.DeleteFunc(slices.Collect(w.View.Services()), func(s plan.Service) bool { return !w.carries(s) })
 		base, now := w.View.Plan(), time.UnixMicro(w.View.Time())
-		simulated := must(change.Simulate(t.Context(), base, w.cabling(conditions), now, []change.FailureKind{change.LinkFailure}))
+		cabling := w.cabling(conditions)
+		if err := cabling.ReadPaths(base, func(application string) ([]*client.ServiceStatus, error) {
+			return shop{w, app}.ask(&pb.ServicesQuestion{Application: application}).Listed, nil
+		}); err != nil {
+			t.Fatal(err)
+		}
+		simulated := must(change.Simulate(t.Context(), base, cabling, now, []change.FailureKind{change.LinkFailure}))
 		l, named := pick(rng, w.links()...), []string(nil)
 		if len(simulated.Failures) > 0 && seed%4 < 2 {
 			worst := simulated.Failures[0].Name
@@ -272,16 +286,12 @@ func TestSimulationsAndPreviewsNameTheServicesThatTheControllersStopForWantOfRoo
 				d.SetCapacity(at, 35*mega)
 			}
 			p := must(d.Finish(""))
-			p.Cabling = w.cabling(conditions)
+			p.Cabling = cabling
 			e := must(change.EffectOf(p, now))
 			named, short = slices.Concat(e.Stopped, e.NoRoom), short+min(1, len(e.NoRoom))
 			w.edit(must(p.Change.Edit()))
 		}
-		for range 3 {
-			w.settle()
-			w.report(time.Minute, 1)
-		}
-		w.settle()
+		w.outlastOverbooking()
 		wrong := slices.IndexFunc(carried, func(s plan.Service) bool { return w.carries(s) == slices.Contains(named, "a/"+s.Name) })
 		if trials++; wrong >= 0 {
 			t.Logf("seed %d: %v were named, which is wrong of %s", seed, named, carried[wrong].Name)
@@ -291,4 +301,12 @@ func TestSimulationsAndPreviewsNameTheServicesThatTheControllersStopForWantOfRoo
 	if t.Logf("of %d trials, %d foretold a shortage and %d differed", trials, short, differing); short < trials/12 || differing > trials/20 {
 		t.Fail()
 	}
+}
+
+func (w *world) outlastOverbooking() {
+	for range 2 {
+		w.settle()
+		w.report(time.Minute, 1)
+	}
+	w.settle()
 }
