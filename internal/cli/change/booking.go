@@ -127,14 +127,14 @@ func (b *booking) undo() {
 	for i, h := range b.former {
 		b.hold(i, h)
 	}
-	b.left, b.failed, b.former = b.Network, nil, map[int]*holding{}
+	b.left, b.failed, b.former, b.flood.cuts = b.Network, nil, map[int]*holding{}, nil
 }
 
 // fork returns a marked booking's copy, for another goroutine.
 func (b *booking) fork() *booking {
 	c := *b
 	c.held, c.spare, c.unused, c.closed = slices.Clone(b.held), slices.Clone(b.spare), slices.Clone(b.unused), slices.Clone(b.closed)
-	c.former, c.flood.marks = map[int]*holding{}, nil
+	c.former, c.flood = map[int]*holding{}, b.flood.fork()
 	return &c
 }
 
