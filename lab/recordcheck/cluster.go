@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -20,7 +21,8 @@ import (
 )
 
 type seat struct {
-	name, program string
+	// release is the folder of its programs, unless that is the desk's.
+	name, program, release string
 	*host
 	*process
 	// mounted says that its folder is on a disk of its own, and full that this has no room.
@@ -49,7 +51,7 @@ func file(parts ...string) []byte { return get(os.ReadFile(filepath.Join(parts..
 
 func command(program string, args ...string) *exec.Cmd {
 	if !strings.Contains(program, "/") {
-		program = filepath.Join(*bin, program)
+		program = filepath.Join(*deskRelease.Load(), program)
 	}
 	cmd := exec.Command(program, args...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -92,23 +94,24 @@ func (s *seat) up() bool      { return s.process != nil && !s.doomed.Load() }
 
 func (s *seat) start() {
 	var cmd *exec.Cmd
+	release := cmp.Or(s.release, *deskRelease.Load())
 	switch config := "t/" + s.name + "/cairn.toml"; {
 	case s.name[0] == 'm':
-		cmd = command("cairn", "mirror", "--config", s.name+"/mirror.toml")
+		cmd = command(release+"/cairn", "mirror", "--config", s.name+"/mirror.toml")
 	case s.trap != nil:
-		cmd = command(get(exec.LookPath("strace")), append(s.trap, "-D", "-f", "-qqq", "-o", os.DevNull, *bin+"/cairn", "controller", "--config", config)...)
+		cmd = command(get(exec.LookPath("strace")), append(s.trap, "-D", "-f", "-qqq", "-o", os.DevNull, release+"/cairn", "controller", "--config", config)...)
 	case s.program != "":
 		cmd = command(s.program, "controller", "--config", config)
 	case *lab:
-		cmd = command("cairn-lab", "controller", "--fragile", "--config", config)
+		cmd = command(release+"/cairn-lab", "controller", "--fragile", "--config", config)
 	default:
-		cmd = command("cairn", "controller", "--config", config)
+		cmd = command(release+"/cairn", "controller", "--config", config)
 	}
 	get(0, os.MkdirAll("run/"+s.name, 0o700))
 	cmd.Env = append(cmd.Env, "RUNTIME_DIRECTORY="+*out+"/run/"+s.name)
 	log := get(os.OpenFile(s.name+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))
 	defer log.Close()
-	fmt.Fprintln(log, "started at", now(), s.program, s.trap)
+	fmt.Fprintln(log, "started at", now(), s.program, s.release, s.trap)
 	trapped := s.trap != nil
 	p := &process{name: s.name, orders: get(cmd.StdinPipe()), obeyed: make(chan struct{}, 9), gone: make(chan struct{})}
 	events := bufio.NewScanner(strings.NewReader(""))
@@ -167,7 +170,7 @@ func (p *process) order(action, arg string, group ...string) {
 
 func found() {
 	get(0, os.MkdirAll("net", 0o700))
-	switches, links := "name,region,role\n", "a,a_port,b,b_port,cost,capacity\n"
+	switches, links := "name,region,role\n", "a,a_port,b,b_port,cost\n"
 	for i := range rec.LinksAt {
 		role := "edge"
 		if isFirewall(i) {
@@ -179,11 +182,11 @@ func found() {
 	}
 	room := ""
 	if *bandwidth {
-		room = fmt.Sprint(uint64(capacity))
+		links, room = "a,a_port,b,b_port,cost,capacity\n", fmt.Sprint(",", uint64(capacity))
 	}
 	for i, l := range rec.Links {
 		if !isSpare(i) {
-			links += fmt.Sprintf("s%d,p%d,s%d,p%d,%d,%s\n", l.Ends[0], i, l.Ends[1], i, l.Floor, room)
+			links += fmt.Sprintf("s%d,p%d,s%d,p%d,%d%s\n", l.Ends[0], i, l.Ends[1], i, l.Floor, room)
 		}
 	}
 	for name, text := range map[string]string{"switches": switches, "links": links, "policies": "from_region,to_region,via_role\nwest,east,firewall\n"} {

@@ -24,6 +24,7 @@ import (
 
 var (
 	bin      = flag.String("bin", "", "the folder of the programs")
+	from     = flag.String("from", "", "the folder of the last release's programs, which run until the episode upgrade")
 	out      = flag.String("out", "", "a new folder for the run")
 	seed     = flag.Uint64("seed", 1, "")
 	size     = flag.Int("n", 7, "controllers")
@@ -71,6 +72,10 @@ func main() {
 		rec.Rate = *rate
 	}
 	*bin, *out = get(filepath.Abs(*bin)), get(filepath.Abs(*out))
+	if deskRelease.Store(bin); *from != "" {
+		*from = get(filepath.Abs(*from))
+		deskRelease.Store(from)
+	}
 	get(0, errors.Join(os.MkdirAll(*out+"/changes", 0o700), os.Chdir(*out)))
 	ctlLog, agentLog = get(os.Create("cairnctl.log")), get(os.Create("agents.log"))
 	run()

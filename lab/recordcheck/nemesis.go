@@ -101,6 +101,8 @@ func (n *nemesis) play(what string) {
 	logf("%s", e.What)
 	defer func() { add(&rec.Episodes, e) }()
 	switch kind, twist, _ := strings.Cut(what, "/"); kind {
+	case "upgrade":
+		n.upgrade(victims, hold)
 	case "powercut":
 		n.powerCut(hold, twist == "recover")
 	case "none":

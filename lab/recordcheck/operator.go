@@ -31,11 +31,13 @@ func sign(kind, file string) error {
 }
 
 // change drafts, signs and applies once.
-func change(label, edits string) error {
+func change(label, edits string) error { return draftAndApply("plan draft --force", label, edits) }
+
+func draftAndApply(draft, label, edits string) error {
 	deskMu.Lock()
 	defer deskMu.Unlock()
 	c := Change{Span: Span{Began: now()}, Note: fmt.Sprintf("%s-%d", label, serial.Add(1)), Edits: edits, Outcome: "unknown"}
-	if err := try("plan draft changes/%s --force --note %[1]s %s", c.Note, edits); err != nil {
+	if err := try("%s changes/%s --note %[2]s %s", draft, c.Note, edits); err != nil {
 		return err
 	} else if err := sign("plan", "changes/"+c.Note); err != nil {
 		return err
@@ -93,7 +95,7 @@ func rekeyApp(a *app) error {
 // operate changes the plan under load, whatever else is going on.
 func operate(ctx, whole context.Context, rng *rand.Rand) {
 	for ; ctx.Err() == nil; time.Sleep(time.Duration(rng.IntN(1500)) * time.Millisecond) {
-		if lull.Load() {
+		if lull.Load() || beforeUpgrade() {
 			continue
 		}
 		i, d, a := rng.IntN(len(rec.Links)), pick(rng, devices...), pick(rng, apps...)

@@ -279,7 +279,7 @@ func defects() []defect {
 		}},
 		{"P182", func(r *Record) { // The order keeps less than a receipt names.
 			lost := judge(r).lost[0]
-			r.Receipts = append(r.Receipts, Report{At: never, Version: lost[0] + 1})
+			r.Receipts = append(r.Receipts, Report{Version: lost[0] + 1})
 		}},
 		{"P39 P48", func(r *Record) { r.Alarms = append(r.Alarms, "c1 ended") }},
 		{"P40", func(r *Record) { r.Stuck = append(r.Stuck, "all vote") }},

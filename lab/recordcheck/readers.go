@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/lab/kit/entries"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -30,6 +31,9 @@ var readers []*reader
 func connect(name string, key int, last byte, mirror *seat) *reader {
 	options := []client.Option{client.WithDial(dialFrom(netip.AddrFrom4([4]byte{10, 8, 0, last}))), client.WithAlarm(func(err error) {
 		if lie := new(client.LieError); errors.As(err, &lie) {
+			if beforeUpgrade() {
+				return // As the manual warns, a client may blame a server of another release.
+			}
 			add(&rec.Blamed, fmt.Sprintf("%s is called a liar by %s at %v: %v", lie.Controller, name, now(), lie.Err))
 		} else {
 			add(&rec.Alarms, fmt.Sprintf("client %s at %v: %v", name, now(), err))
@@ -256,6 +260,7 @@ func (q *Read) noteFlows(at int, flows []*client.Flow) {
 			q.Flows[rec.slot(at, int(f.Priority))] = f.Cookie
 		case f.Table == lootTable:
 			q.Loot = append(q.Loot, at)
+		case *from != "" && f.Table == entries.Forwards().Table: // The last release's rules keep no more of it.
 		case f.Entry == "":
 			q.Strays = append(q.Strays, f.String())
 		}

@@ -22,10 +22,14 @@ type app struct {
 var apps = []*app{{name: "shop", quota: 30, holders: 2}, {name: "bank", quota: 14, holders: 1}}
 
 func (a *app) terms(quota int) string {
-	if rec.sellsLines(a) {
-		return fmt.Sprintf("%s,anywhere,hand-over,services=%d", a.name, quota)
+	terms := fmt.Sprintf("%s,anywhere,services=%d", a.name, quota)
+	if deskRelease.Load() == bin { // The last release lacks it.
+		terms += ",hand-over"
 	}
-	return fmt.Sprintf("%s,anywhere,hand-over,prefix=%v,services=%d", a.name, applications, quota)
+	if !rec.sellsLines(a) {
+		terms += fmt.Sprint(",prefix=", applications)
+	}
+	return terms
 }
 
 func (r *Record) sellsLines(a *app) bool { return r.Lines && a == apps[0] }
