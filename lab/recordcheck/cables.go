@@ -21,6 +21,29 @@ var (
 	lastFrame = map[way]moment{}
 )
 
+// flight is a frame on a cable.
+type flight struct {
+	way
+	frame []byte
+	due   moment
+}
+
+var inFlight = make(chan flight, 1<<16)
+
+// carryFrames keeps their order, as a cable does. A farewell that came after the next agent's first frames would give it no time.
+func carryFrames() {
+	for f := range inFlight {
+		time.Sleep(f.due - now())
+		mu.Lock()
+		near, far, lost := devices[f.from], devices[rec.Links[f.link].beyond(f.from)], island.Load()
+		if value(f.link) != 0 && far.agent != nil && !muted[f.way] && (lost == nil || (*lost)[near.ip()] == (*lost)[far.ip()]) {
+			noteFrame(f.way)
+			far.agent.Deliver(port(f.link), f.frame)
+		}
+		mu.Unlock()
+	}
+}
+
 // noteFrame records each silence that could have cost a link its keep-alives, whatever its cause.
 func noteFrame(w way) {
 	if last, ok := lastFrame[w]; ok && *keepAlive > 0 && now()-last > 2**keepAlive {

@@ -79,6 +79,7 @@ func startFleet() {
 		d.trust.Store(get(agent.ParseTrust(file("t/trust"))))
 		devices = append(devices, d)
 	}
+	go carryFrames()
 	for _, d := range devices {
 		d.boot()
 	}
@@ -247,15 +248,7 @@ func (d *device) Flows() iter.Seq[*pb.Flow] {
 }
 
 func (d *device) Send(port string, frame []byte) {
-	time.AfterFunc(time.Millisecond, func() {
-		mu.Lock()
-		defer mu.Unlock()
-		i := number(port)
-		if far := devices[rec.Links[i].beyond(d.id)]; value(i) != 0 && far.agent != nil && !muted[way{i, d.id}] && (island.Load() == nil || (*island.Load())[d.ip()] == (*island.Load())[far.ip()]) {
-			noteFrame(way{i, d.id})
-			far.agent.Deliver(port, frame)
-		}
-	})
+	inFlight <- flight{way{number(port), d.id}, frame, now() + time.Millisecond}
 }
 
 func (d *device) Signed(at agent.Position, _ []byte) {

@@ -61,7 +61,12 @@ func (v *verdict) writes() {
 			w := sent[id]
 			v.expect(once, w.App == a.App && slices.Equal(w.Ops, a.Ops) && (a.Superseded || w.Outcome != "failed") && kept[id].Number == 0, "%+v is saved; sent as %+v; saved before as %+v", a, w, kept[id])
 			v.expect(order, a.Version >= last.Version && a.Number > last.Number, "%+v follows %+v", a, last)
-			applies := a.Version <= v.finalized || log.Next(a.Number, a.Nonce, a.Entry)
+			applies := a.Version <= v.finalized
+			if applies {
+				log.Inherit(a.Number, a.Entry)
+			} else {
+				applies = log.Next(a.Number, a.Nonce, a.Entry)
+			}
 			v.expect(void, a.Superseded != applies && (applies || a.Result == 0), "%+v follows %+v", a, last)
 			// A superseded write stays out of the ledger and of what is kept, so the lists, watches and receipts show if it did anything.
 			if last = a; a.Superseded {

@@ -78,6 +78,7 @@ func (n *nemesis) play(what string) {
 	for i, fault := range faults {
 		if s := victims[i]; fault == "rollback" || fault == "reimage" {
 			s.image(s.data())
+			await("all vote after an image", n.allVote) // It is old only once the controller has voted again.
 			time.Sleep(time.Second)
 		} else if fault == "restore" {
 			await("a backup", func() error { return try("backup t/%s %[1]s.bak", s.name) })

@@ -347,15 +347,15 @@ func (r *reader) watch(ctx context.Context, rng *rand.Rand, fresh *atomic.Int64)
 				}
 				break
 			}
+			if q.AsOf, q.Overtaken = u.AsOf, u.Overtaken; !u.Stale || u.Overtaken {
+				fresh.Store(int64(now()))
+			}
+			r.end(ctx, q, nil) // This comes before the wait for the lock, which would count against the update's freshness.
 			mu.Lock()
 			if w.Until = u.Version; len(u.Differences) > 0 {
 				w.Deltas = append(w.Deltas, delta(u.Version, u.Differences))
 			}
 			mu.Unlock()
-			if q.AsOf, q.Overtaken = u.AsOf, u.Overtaken; !u.Stale || u.Overtaken {
-				fresh.Store(int64(now()))
-			}
-			r.end(ctx, q, nil)
 			q = &Read{Kind: "watch", Client: r.name, Span: Span{Began: now()}}
 		}
 	}

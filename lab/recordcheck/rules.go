@@ -17,10 +17,19 @@ func (d *device) Choose(change *pb.RuleChange) (set, remove []*pb.Flow) {
 	return d.table().Choose(change)
 }
 
+// stranded has the switch at which each service's last walk ended, unless it was delivered. The record's lock guards it.
+var stranded = map[entries.Start]int{}
+
+// SetAdjacencies follows those packets again that ended here, since a rule may name a new link before this switch has its number.
 func (d *device) SetAdjacencies(ports map[agent.Adjacency][]string) {
 	mu.Lock()
 	defer mu.Unlock()
 	d.table().Adjacencies = ports
+	for start, at := range stranded {
+		if at == d.id {
+			noteWalk(start)
+		}
+	}
 }
 
 // Install follows a packet of each service whose rules have changed.
@@ -35,7 +44,14 @@ func (d *device) Install(set, remove []*pb.Flow) {
 		get(0, d.agent.DeleteFlow(entry, 0))
 	}
 	for _, start := range touched {
-		rec.Walks = append(rec.Walks, follow(start))
+		noteWalk(start)
+	}
+}
+
+func noteWalk(from entries.Start) {
+	w := follow(from)
+	if rec.Walks, stranded[from] = append(rec.Walks, w), w.Path[len(w.Path)-1]; w.Delivered {
+		delete(stranded, from)
 	}
 }
 

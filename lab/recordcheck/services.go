@@ -165,8 +165,10 @@ func (l Limits) allow(w Walk) bool {
 func (v *verdict) packets() {
 	puts := map[entries.Start][]rung[moment, Service]{}
 	for _, w := range v.Writes {
+		// One that was saved only after a recovery may have had another result in a version that this gave up.
+		unsure := w.Outcome == "unconfirmed" || v.era(w.Version) > v.era(v.held.by(w.Began))
 		for _, o := range w.Ops {
-			if !o.Remove && (w.Result == 1 || w.Outcome == "unconfirmed") {
+			if !o.Remove && (w.Result == 1 || unsure) {
 				for _, d := range o.Put.directions() {
 					puts[d.start()] = append(puts[d.start()], rung[moment, Service]{w.Began, d})
 				}
