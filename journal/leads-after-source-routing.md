@@ -14,6 +14,7 @@ Models that ported or tested the new forwarding saw these, and did not follow th
 
 ## Seen, and not traced
 
+- Seed 101097 of `TestPlacementIsTheSameOnEveryControllerAndSettlesWithinTheCapacities` never settles, at 2f475470 and at 0dd39ee7. A constrained service keeps its path, while a second chain is laid for it and retired in every other round. It was the one failure among 250 seeds of that test, and 1,000 of the main one, 500 with recoveries and 500 with reverses passed.
 - Four of 64 failovers lost 192 to 1,211 ms, on an overloaded machine. See [seeded-trial](seeded-trial.md).
 - On the kernel's datapath, under emulation, the test of a link's return without loss failed once. The seeded trial ended there after 8 rounds, when its controllers lost touch.
 - `ovs/role-change-drops-all-paths` once lost 525 packets, at a load near 250. It passed five other runs.

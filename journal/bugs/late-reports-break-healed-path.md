@@ -21,6 +21,8 @@ In the third row the simulated switches did not repeat the link-ups that the new
 1. **A backlog commits out of order.** The view has a cut that has since been mended, and lacks another. The path works, but the view shows it broken, so its backup or its hops are replaced with a way over the unreported cut. In the run with 128, 105 were lost on a backup.
 2. **The judge counts a rule from its report,** and excuses it only if the failure that it leads into is under 2 s old. A rule that is signed seconds after it was installed is then blamed for a failure that came later. That loses no packet, and fits the drill with 5,000 writes, whose rules' reports waited.
 
+A later drill with all controllers crashed broke 3 paths, on dark links at two core switches, within 21 ms. That fits the first cause.
+
 **Why it stays.** A round cannot see a report that has not committed. To make no repair until a backlog is gone would leave thousands of paths down for seconds, to spare tens. Moves by choice already pause for 3 s after the log has stood still.
 The judge's definition was kept, so that its figures stay comparable.
 
