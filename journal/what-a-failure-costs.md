@@ -22,6 +22,12 @@ A dry run searches for every service, so one for each of the reference network's
 **Pairs are what is slow.** Runs with 10,000 and 20,000 pairs were stopped unfinished after 5 and 8 minutes of CPU. Four fifths of the national time is the full search for a pair, after the failures that moving one half did not survive. Most of that derives weights for each ban.
 Moving one half first took the national case from 75 s, and gained nothing on the reference. Untried: the links of one stretch of a ring are equivalent, so one search could serve them all.
 
+A later profile, of 300 pairs on the reference network, had 56 ms of CPU for each. Seven tenths was the full search and a quarter the moving of one half, so local detours could save a quarter at best. Pairs were left as slow as they were.
+
+The forest of `pieces.go` was not merged with that of `fabric.Obstacles`. One undoes its joins and keeps rings and roles, the other dates its joins. They would share about ten lines.
+
+Capacity came later: see [foretelling who finds no room](foretelling-overbooking.md).
+
 ## Previews
 
 Reference network with 100,000 services, seed 9904, three runs of each build. Tuning used seed 771.
@@ -37,7 +43,7 @@ Reference network with 100,000 services, seed 9904, three runs of each build. Tu
 Against running controllers, the first two took a dry run from 21 s of CPU to 13, and `plan draft` from 19 or 20 to 12.
 
 - Following a contraction hierarchy, as the controllers do, gained nothing (10.0 and 9.7 s against 9.8 and 10.5). The profile showed searches still, after a contraction that was given up.
-- A way cannot be carried into the network without its deaf switches while any link is shut. `lawful.Network.Clear` avoids a link both ways that is shut one way, so it can miss a route that ends at a deaf switch. The property test found that. Previews search again in that case, and so give the answers that they gave.
+- A way could not be carried into the network without its deaf switches while any link was shut. The search avoided a link both ways that was shut one way, so it could miss a route that ends at a deaf switch. The property test found that. That has since been [fixed](bugs/preview-misses-route-to-silent-switch.md), and ways are now carried in that case too.
 
 What is left is one search for each service, about 50 µs, which the count of moved services needs. A change that both adds and removes links, or alters a policy or role, still takes two.
 The change's file is as large as it was, 13 MB with 100,000 services, as it carries the plan and the links for a signer with no connection. A dry run still reads the links twice.
