@@ -13,7 +13,7 @@ The harms that Cairn does not prevent were spread over many pages.
 | The exact rules of the view are now [spec/view.md](../spec/view.md). The manual keeps a link's status, the hold-down and the times of silence. | −1,700 |
 | Repeats between pages, reasons that a design page gives too, and pointers were removed. The reference pages of audit, BGP-LS and the console joined their guides. | about −6,300 |
 
-So about a third of the gain is text that moved, and not text that went. The journal gained 7,000 words, more than the manual lost to it, since a table moved whole even where a summary stayed behind.
+It now has just under 45,000. The first row is counted, and the split of the others is an estimate. So about a third of the gain is text that moved, and not text that went. The journal gained 7,000 words, more than the manual lost to it, since a table moved whole even where a summary stayed behind.
 `wc` counts a table's bars as words, and some tables became sentences or lists. Counting only tokens with a letter or a digit, the manual went from 58,339 to about 41,000.
 
 | From | To |
