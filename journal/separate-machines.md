@@ -1,5 +1,16 @@
 # Separate machines
 
+## The open questions at the national size
+
+One machine of 32 cores cannot answer these. The national drill fills it, its memory does not hold half an hour of the storm, and it has no power to cut.
+
+1. **Does the national storm last 30 minutes,** with its services and a fault at nearly every burst? Do the controllers' memory, disks and tables stay bounded? [The only try](national-marathon.md) ended after 14 minutes, and had no services.
+2. **Is any receipt lost when machines really lose power,** all seven at once too, or a whole site? And what does an MTU of 1,500 cost?
+3. **Which faults keep promise 4 at this size?** Pauses, cuts, a rolling restart, most lies and a wiped disk have never been played at it. The others were played once, each on another commit.
+
+The smallest cluster for one drill is [13 machines of 8 cores](where-the-time-goes.md#set-up). The long storm needs a small fourteenth to follow its record.
+A drill takes 7 to 9 minutes, and there are about 14 kinds, so a second set of 13 plays beside the first.
+
 ## What they showed after the second release
 
 The second release was tuned on one machine, since no others could be had. When they could, its storm's p99 was 134 to 208 ms on them, against the first
