@@ -57,6 +57,7 @@ On the tester's network five drains on five new clusters then stopped exactly th
 
 I did not trace the ten. A status names switches, so it tells neither which of two parallel links a path takes, nor the former bandwidth of a service that was not raised. Both are guessed.
 The controllers also go by number among paths that changed within 10 s of each other, which is not foretold.
+The tester confirmed both: with 25 s of quiet first, three drains and a lowered capacity stopped exactly those named. Within 8 s of a move or the boot, three of four stopped others.
 
 - **A plan's preview still places afresh,** since its file must give every signer the same answer, and does not carry the paths. They would add a few MB to its 13.
 - A drain waits 10 s for the paths, and otherwise places afresh too.
