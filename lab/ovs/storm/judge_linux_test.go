@@ -169,7 +169,11 @@ func (j *judge) onLink(sw string, f outside.Frame, when time.Time) {
 // atAppliance reports whether the appliance passes a frame.
 func (j *judge) atAppliance(f outside.Frame) (passes bool) {
 	j.see(f, func(of *journey) {
-		if len(f.Tags()) != 1 || len(f) != len(of.Frame())+4 {
+		tags := 1
+		if s := j.newest().serviceFor(of.datagram); s != nil && s.line != "" {
+			tags = len(of.tags) // The appliance's own stands for the sender's outer one.
+		}
+		if len(f.Tags()) != tags || len(f) != len(of.Frame())+4*tags {
 			j.find(unclean, of, "the appliance")
 		}
 		j.count("seen by the appliance", true)
@@ -185,10 +189,11 @@ func (j *judge) atPort(port string, f outside.Frame) {
 			j.find(repeated, of, where)
 		}
 		fault := func(t terms, s *service) symptom {
-			if s == nil || port != s.to.port || !slices.Equal(f.Tags(), of.Frame().Tagged(s.to.vlan).Tags()) {
+			if s == nil || port != s.to.port || !slices.Equal(f.Tags(), s.delivers(of.datagram).Tags()) {
 				return wrongCircuit
 			}
-			if want := of.Frame().Tagged(s.to.vlan); len(f) != len(want) || !bytes.Equal(f.Numbered(0)[12:], want[12:]) {
+			addresses := map[bool]int{true: 12}[s.line == ""] // Only a line keeps them.
+			if want := s.delivers(of.datagram); len(f) != len(want) || !bytes.Equal(f.Numbered(0)[addresses:], want[addresses:]) {
 				return altered
 			}
 			return t.stopper(s, of.datagram)
@@ -200,6 +205,10 @@ func (j *judge) atPort(port string, f outside.Frame) {
 			j.carried[s.name] = of.sent
 		}
 		j.count("delivered", true)
+		if s := j.newest().serviceFor(of.datagram); s != nil && s.line != "" {
+			j.count("delivered by lines", true)
+			j.count("delivered by lines with inner tags", len(of.tags) > 1)
+		}
 		j.count("delivered fragments", of.More || of.Offset > 0)
 		j.count("delivered over IPv6", of.To.Is6())
 		j.count("delivered tracked replies", of.host == trackedHost && of.FromPort == tracked && of.Offset == 0 && j.newest().via != "")

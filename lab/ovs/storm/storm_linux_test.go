@@ -24,6 +24,7 @@ var (
 	rounds    = flag.Int("rounds", 20, "the rounds of each seed")
 	rate      = flag.Int("rate", 4000, "frames a second")
 	only      = flag.String("faults", "", "make only these faults, with commas between their names")
+	withLines = flag.Bool("lines", false, "add two Ethernet lines, one of which has a policer")
 	keepAlive = flag.Duration("keep-alive", 100*time.Millisecond, "the agents' time between keep-alives")
 	bfd       = flag.Duration("bfd", 50*time.Millisecond, "their time between BFD packets")
 	built     = flag.String("agent", "", "the path of cairn-agent, which is otherwise built")

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/lab/ovs/outside"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
@@ -44,10 +46,24 @@ type service struct {
 	from, to     end
 	avoids, twin string
 	mac          string
+	// line, unless empty, names the Ethernet line that this is a direction of. Its prefix then only says what is sent.
+	line, bandwidth string
+}
+
+// isPlanned is false for a line's way back, which comes with its way there.
+func (s service) isPlanned() bool { return s.line == "" || s.line == s.name }
+
+// delivers returns the frame that must leave for a datagram. Only a line keeps the sender's inner tags.
+func (s service) delivers(d *datagram) outside.Frame {
+	inner := datagram{Packet: d.Packet}
+	if s.line != "" {
+		inner.tags = d.tags[1:]
+	}
+	return inner.frame().Tagged(s.to.vlan)
 }
 
 func (s service) flag() string {
-	text := fmt.Sprintf("--service=%s,%s,%s,%s", s.name, s.prefix, s.from.sw(), s.to.sw())
+	text := fmt.Sprintf("--service=%s,%s,%s,%s", s.name, map[bool]any{false: s.prefix, true: client.EthernetLine}[s.line != ""], s.from.sw(), s.to.sw())
 	column := func(has bool, name string, value any) {
 		if has {
 			text += fmt.Sprintf(",%s=%v", name, value)
@@ -56,9 +72,10 @@ func (s service) flag() string {
 	column(!s.from.handsOver(), "from_port", s.from.name())
 	column(s.from.vlan != 0, "from_vlan", s.from.vlan)
 	column(!s.to.handsOver(), "to_port", s.to.name())
-	column(!s.to.handsOver(), "to_mac", cmp.Or(s.mac, testbed.HostMAC))
+	column(!s.to.handsOver() && s.line == "", "to_mac", cmp.Or(s.mac, testbed.HostMAC))
 	column(s.to.vlan != 0, "to_vlan", s.to.vlan)
 	column(s.avoids != "", "avoid_switches", s.avoids)
+	column(s.bandwidth != "", "bandwidth", s.bandwidth)
 	column(s.twin != "", "diverse_from", s.twin)
 	return text
 }
@@ -94,7 +111,17 @@ func firstTerms() terms {
 		newService("main", "10.3.0.0/24", "w.trunk:600", "e.side:100"), newService("spare", "10.3.1.0/24", "w.trunk:600", "e.side:200"))
 	t.named("gold").avoids, t.named("gold-back").avoids, t.named("grey").avoids = "f1", "f1", "a"
 	t.named("main").twin, t.named("spare").twin = "spare", "main"
+	if *withLines {
+		t.addLine("bank", "w.trunk:700", "e.side:800", "1G")
+		t.addLine("shop", "w.trunk:800", "e.side:700", "")
+	}
 	return t
+}
+
+func (t *terms) addLine(name, west, east, bandwidth string) {
+	there, back := newService(name, "10.2.0.0/24", west, east), newService(name+"-back", "10.1.0.0/24", east, west)
+	there.line, there.bandwidth, back.line = name, bandwidth, name
+	t.services = append(t.services, there, back)
 }
 
 func (t terms) named(name string) *service {
@@ -131,7 +158,7 @@ func (t terms) changed(dice *rand.Rand) terms {
 // flagsFrom returns those of the change that leads from other terms to these.
 func (t terms) flagsFrom(before terms) (flags []string) {
 	for _, s := range t.services {
-		if !slices.Contains(before.services, s) {
+		if s.isPlanned() && !slices.Contains(before.services, s) {
 			flags = append(flags, s.flag())
 		}
 	}
@@ -141,10 +168,14 @@ func (t terms) flagsFrom(before terms) (flags []string) {
 		}
 	}
 	for _, regions := range []string{"west,east", "east,west"} {
+		roles := strings.Split(t.via, ";")
+		if *withLines && regions == "east,west" { // A line is down unless one policy is the other's reverse.
+			slices.Reverse(roles)
+		}
 		if t.via == "" && before.via != "" {
 			flags = append(flags, "--remove-policy="+regions)
 		} else if t.via != before.via {
-			flags = append(flags, "--policy="+regions+","+t.via)
+			flags = append(flags, "--policy="+regions+","+strings.Join(roles, ";"))
 		}
 	}
 	return flags
@@ -153,7 +184,7 @@ func (t terms) flagsFrom(before terms) (flags []string) {
 // serviceFor returns the service that a datagram belongs to, or nil.
 func (t terms) serviceFor(d *datagram) (best *service) {
 	for i, s := range t.services {
-		if s.from == d.circuit() && s.prefix.Contains(d.To) && (best == nil || s.prefix.Bits() > best.prefix.Bits()) {
+		if s.from == d.circuit() && (s.line != "" || s.prefix.Contains(d.To)) && (best == nil || s.prefix.Bits() > best.prefix.Bits()) {
 			best = &t.services[i]
 		}
 	}
