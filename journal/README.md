@@ -143,6 +143,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [keeping-tags-secret](keeping-tags-secret.md): Sealing relayed reports, and the other ways in which a switch could learn a tag.
 - [two-slow-spots](two-slow-spots.md): Why a starved restart decided nothing for 23 s, and what constraints cost in changes of rules.
 - [census-index](census-index.md): How every service's status is kept without judging all again, and what "in force" means.
+- [foretelling-overbooking](foretelling-overbooking.md): How simulate and previews judge capacity in seconds, and how often they name the wrong service.
 
 ## Applications and tenants
 
@@ -262,6 +263,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [black-box-trial](black-box-trial.md): The promises, checked from outside with a second checker.
 - [parts-and-owners](parts-and-owners.md): The replica and the reporter split into parts, one owner for saved and fresh, and why the goal in lines is missed.
 - [shorter-manual](shorter-manual.md): What left the manual, and where each fact went.
+- [trial-of-daily-work](trial-of-daily-work.md): Bandwidth, histories, simulate, drains, the console and upgrades, tried from the manual.
 
 ## Superseded
 
