@@ -32,6 +32,8 @@ So dividing a controller's CPU by its reports overstates a report's cost by more
 
 ### What bounds it
 
+The first step below has since been taken: [socket-queues](socket-queues.md) has what it found, and replaces this section.
+
 **Nothing in the controllers' profiles bounds the drain.** Half of their cores were idle, and no serial stage was near a core over the whole profile: the turns took 0.29, making blocks 0.17 on its own thread,
 and the gateway's timer 0.11. A profile has no time axis, so a stage that was full for two seconds would not show.
 
