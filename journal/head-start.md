@@ -99,3 +99,22 @@ A later run, in which all seven crashed, had first votes after 2.2 to 2.3 s and 
 | No collection while opening | A tenth less CPU, and 40 MiB more. Not worth a second setting. |
 | Build the keys' tables after the first vote | It was on main for some minutes. The blocks after a catch-up wait for signatures, and a cold key costs three times as much, so I moved it back, without a measurement. The bounds for routes still wait. |
 | Read the layers newest first, and skip what is replaced | By the profile it would save a further tenth. Damage in the skipped bytes would go unseen until the last release opened the folder. Not built. |
+
+## After 27 s down
+
+In `grid-with-dc3` the two controllers took 7.5 to 11.9 s to vote. Their peers no longer keep the blocks, so they fetch the view's changes. A [log of the queues](socket-queues.md) showed that they were then level, and idle, for over 4 s.
+A controller cannot vote until a fetched view is saved, and [that checkpoint was written with pauses](bugs/fetched-view-saved-slowly.md).
+
+This is c6 on separate machines, in s. Each build ran once, with the seed 61003, on other machines.
+
+| | Opening | Fetching the view | Saving it, beside the last blocks | First vote; c7's |
+|---|--:|--:|--:|---|
+| 03aeb5ec | 2.2 | 4.1 | 5.5 | 11.4; 11.9 |
+| ab3c167b: saved at once, and 16 pieces asked of each peer, not 8 | 1.9 | 2.9 | 0.7 | 5.5; 5.6 |
+
+**Only the saving is on main, so expect about a second more than the last row. The target of 3 s is missed.** The wider window was not tried on narrow lines, and adds to the work of the five that are left.
+Promise 4 was broken in both runs, with 689 and 791 ms in the worst 5 s.
+
+On one machine with 50,000 switches, a gap of 16 s was still covered by blocks, so three pairs of runs said nothing of this change. The first votes there came after 1.3 to 2.2 s.
+
+What is left is mostly the fetch, which begins only once the folder is open, since a request lists the pieces that are held.

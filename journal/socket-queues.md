@@ -57,7 +57,7 @@ That trace is from a run which [the instrument starved](#wrong-guesses-and-spoil
 | Commits resume, s | 1.79, 1.73, 1.59 | 1.18, 1.11, 1.41 |
 | Drained, s | 10.0, 5.7, 7.4 | 5.5, 5.4, 5.8 |
 
-**That is weak evidence.** With the next seed the latch's build took 8.2 to 8.4 s, because of the tail below, and resumed after 0.8 to 1.7. In an equally starved trace, the readers' wait for the shards fell from 22 s to 13, and became a wait for a core.
+The latch's build also asked for 16 pieces of a view at a time. **The table is weak evidence.** With the next seed the latch's build took 8.2 to 8.4 s, because of the tail below, and resumed after 0.8 to 1.7. In an equally starved trace, the readers' wait for the shards fell from 22 s to 13, and became a wait for a core.
 The latch is not fair. Nothing bounds one goroutine's wait, but for the lock being free most of the time.
 
 ## Quiet switches with no credit
@@ -82,7 +82,7 @@ With both changes, on the thirteen machines:
 | Before | 62.2 | 10.7 | 8,627 | 19,000; 142,000 | 205 |
 | After | 43.6 | 9.7 | 7,835 | 0; 49,000 | 819 |
 
-That is one run each, and the machines differed: in the second, c7 lost 3.6 cores to its host and voted only after 19.5 s. Earlier loads took 36 to 66 s. So it shows no harm, and no sure gain.
+That is one run each, and the machines differed: in the second, c7 lost 3.6 cores to its host and voted only after 19.5 s. Earlier loads took 36 to 66 s, and another pair gave 61 and 34. So it shows no harm, and no sure gain.
 
 ## The peak of memory
 
@@ -100,7 +100,7 @@ The fix is ten lines: the core keeps one earlier certificate until its block is 
 | Controllers that fell back to catching up | 1, 2, 0, 2 | 0, 0, 1, 0 |
 | Loaded, s | 14.0, 14.0, 9.1, 8.6 | 10.6, 9.5, 10.5, 8.2 |
 
-**It is not on main,** but on `keep-speed-moving-head`. It changes when the consensus core makes blocks final, and there was no time for a campaign in the simulator, the planted bugs or the models. See [the bug](bugs/slow-controllers-head-stands-still.md).
+**It is not on main,** but on `keep-speed-moving-head`. It passes the tests of the replica and of lab/sim. But it changes when the consensus core makes blocks final, and there was no time for a campaign in the simulator, the planted bugs or the models. See [the bug](bugs/slow-controllers-head-stands-still.md).
 
 The national peak was not traced. The storm there has 1.3 to 1.5 GiB of heap and 0.8 to 0.9 of arena. The arena is at its largest while a whole checkpoint, which takes 10 s, holds an old version: 930 MiB in use, against 630.
 
