@@ -100,3 +100,33 @@ CI plays two runs of about 150 s, each on 3.3 cores: one with kills, old disks, 
 - `TestAMirrorAndAReaderWhoseKeyIsNotInThePlanSaySo` failed 3 of 7. A refusal can arrive as a reset, and the mirror warned only once, so it might never log the true reason. It now warns again, and the test passed 40 of 40.
 - The hunt in `client` had not ended after 800 s at the lowest priority, when that run was stopped. A hunt is now ended after 20 minutes, and reported, so that it cannot hold up the gate.
 - An idle controller's 0.12 cores are most of CI's cost for the cases.
+
+## Twelve old fixes, taken out
+
+The CI is meant to fail if an old fix is undone. A model tried that at 7b4c94ee, in a scratch clone on two cores. It took out one fix at a time, and ran `.ci/run` with only the bug's case and its package's tests.
+With nothing taken out, the same 23 jobs passed. Each was run once.
+
+Four fixes are their commits' product code, reversed. The rest are edits of a few lines. **A job failed for each of the twelve.**
+
+| Bug | Kind | Taken out | Its package's tests | Its case |
+|---|---|---|---|---|
+| [receipt-invents-reports-after-recovery](bugs/receipt-invents-reports-after-recovery.md) | a wrong answer | d7161437 | failed | failed |
+| [survivor-feigns-fork](bugs/survivor-feigns-fork.md) | a liar in a recovery | a14b77c1 | failed | failed |
+| [far-switch-falls-behind](bugs/far-switch-falls-behind.md) | a delay | e6bb94b4 | failed | failed |
+| [why-after-repair](bugs/why-after-repair.md) | an archive | 4949b5ff | failed | failed |
+| [unlit-links-fail-reads](bugs/unlit-links-fail-reads.md) | slow reads | the new era in `metric.rebuild` | failed | not run: it needs 12 cores |
+| [low-rate-write-given-up](bugs/low-rate-write-given-up.md) | the client | the grant's share of `patience` | failed | failed |
+| [forwarding-off-delivered](bugs/forwarding-off-delivered.md) | a Linux router | the reading of the setting | failed | failed |
+| [withdrawn-file-applied](bugs/withdrawn-file-applied.md) | a change of the plan | the refusal in `CheckUnwithdrawn` | failed | failed |
+| [liar-invents-up-series](bugs/liar-invents-up-series.md) | an alert | one series for each instance, in `cairn:scraped` | `alerts` failed | failed |
+| [held-report-convicts-after-recovery](bugs/held-report-convicts-after-recovery.md) | a false conviction | the second check in `Home.Jump` | failed | **passed** |
+| [seal-on-bare-mount-point](bugs/seal-on-bare-mount-point.md) | an old disk | the commands' check of the volume | failed | failed |
+| [nested-ct-mixes-tenants](bugs/nested-ct-mixes-tenants.md) | a leak on real bridges | the look into clones, in `Flow.Does` | **passed** | failed |
+
+Neither kind of job would have been enough alone. The false conviction had a fix in two halves, and only one was taken out; its case most likely passed on the other. The leak's fix has no test in its own package.
+
+The sample is not uniform. Of 43 older commits that change the product and name one bug with a case, only 13 still reverse cleanly, and I chose five of those from different folders of `lab/cases`.
+Six more came from a seeded draw of two for each other folder, of which I took the simpler. Both bridge fixes in that draw belong to the former pipeline, so I chose the leak by hand.
+Every one of the twelve has a case, so this says nothing of fixes that have none.
+
+Reversing 0d12afde, for the slow reads, also failed the CI, but only because a test no longer compiled. That shows nothing, so I made the edit by hand.
