@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -283,4 +284,24 @@ func TestAStartPreparesNoRivalOfTheLockThatItHasAdopted(t *testing.T) {
 	if next := v.add(locked, []byte("the next cut"), state{}); v.voted(cert.Prepare, rival) || !v.voted(cert.Prepare, next) {
 		t.Error("it has prepared the rival, or not the lock's child")
 	}
+}
+
+func TestAVoterThatIsAlwaysABlockBehindMakesBlocksFinal(t *testing.T) {
+	const blocks = 8
+	ahead, v := newVoter(t, 6), newVoter(t, 7)
+	theirs, ours := ahead.open(ahead.Base()), v.open(v.Base())
+	commit := func() {
+		theirs = ahead.add(theirs, []byte("a cut"), state{})
+		must.Pass(t, v.Learn(cert.Certify(theirs.Header.Bytes(), votesFor(cert.Commit, &theirs.Header, 1, 2, 3, 4, 5))))
+	}
+	commit()
+	for range blocks {
+		commit()
+		ours = v.add(ours, []byte("a cut"), state{})
+	}
+	moved := len(v.final) > 0
+	if v.add(ours, []byte("a cut"), state{}); len(v.final) != blocks+2 {
+		t.Fatalf("once it has caught up, %d blocks are final", len(v.final))
+	}
+	known.Wrong(t, "slow-controllers-head-stands-still", moved, true, false)
 }
