@@ -199,6 +199,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [healthy-latency](healthy-latency.md): Packets and hops, and not work, set a healthy cluster's latency.
 - [controller-cost](controller-cost.md), [rate-with-lanes](rate-with-lanes.md): What a controller spends its cores on, and what limits its rate.
 - [view-memory](view-memory.md), [report-cost](report-cost.md): Applying a report mostly waits for memory, and how near its floor it is.
+- [socket-queues](socket-queues.md): What bounds a backlog, the load and the peak of memory.
 
 ## How it is checked
 
@@ -286,6 +287,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 | [national-services](national-services.md) | The order of repairs; the rule for congestion | [rounds-in-a-disaster](rounds-in-a-disaster.md) |
 | [repair-speed](repair-speed.md) | Its figures | [national-services](national-services.md) |
 | [application-interfaces](application-interfaces.md) | Its drills | [writes-under-load](writes-under-load.md) |
+| [words-and-repetition](words-and-repetition.md) | Heads and barriers, left twice | [parts-and-owners](parts-and-owners.md) |
 | [route-search](route-search.md) | All | [route-bounds](route-bounds.md) |
 | [kept-blocks](kept-blocks.md) | Leaping over a gap for good | [filling-gaps](filling-gaps.md) |
 | [block-cost](block-cost.md), [highest-rate](highest-rate.md), [collector-threads](collector-threads.md) | The tuning of Go's runtime | [runtime](runtime.md) |
