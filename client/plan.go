@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/process/opaque"
@@ -67,7 +66,7 @@ func (p *Plan) Drains() (drains []Drain) {
 // Written is every application's services, for Cairn's own tools. Other programs have ListServices.
 type Written struct{ opaqueServices }
 
-// Written returns the proved records of the applications' services that are not displaced.
+// Written returns the proved records of the applications' services, displaced or not.
 func (c *Client) Written(ctx context.Context, options ...ReadOption) (*Written, AsOf, error) {
 	var services []plan.Service
 	asOf, err := c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
@@ -82,7 +81,7 @@ func (c *Client) Written(ctx context.Context, options ...ReadOption) (*Written, 
 	if err != nil {
 		return nil, asOf, err
 	}
-	return &Written{opaque.Wrap(slices.DeleteFunc(services, plan.Service.Displaced))}, asOf, nil
+	return &Written{opaque.Wrap(services)}, asOf, nil
 }
 
 // PlanHead says which plan is in force.

@@ -2,6 +2,7 @@ package change
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/process/opaque"
@@ -35,8 +36,14 @@ func (r Reader) PlanHead(ctx context.Context, options ...client.ReadOption) (*pl
 	return opaque.Open(head), asOf, nil
 }
 
-// Written returns the services of the applications that a plan has, each named APPLICATION/NAME.
-func (r Reader) Written(ctx context.Context, p *plan.Plan, options ...client.ReadOption) (services []plan.Service, _ error) {
+// Written is Saved, less the services that are displaced.
+func (r Reader) Written(ctx context.Context, p *plan.Plan, options ...client.ReadOption) ([]plan.Service, error) {
+	services, err := r.Saved(ctx, p, options...)
+	return slices.DeleteFunc(services, plan.Service.Displaced), err
+}
+
+// Saved returns the services of the applications that a plan has, each named APPLICATION/NAME.
+func (r Reader) Saved(ctx context.Context, p *plan.Plan, options ...client.ReadOption) (services []plan.Service, _ error) {
 	if len(p.Grants()) == 0 {
 		return nil, nil
 	}

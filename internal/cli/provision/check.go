@@ -26,12 +26,12 @@ func (b Batch) check(ctx context.Context, c *client.Client, key keys.Public[keys
 	if r.grant = r.plan.GrantWithKey(key.Array()); r.grant == nil {
 		return fmt.Errorf("%w: the plan has no grant in force for %s", client.ErrNotGranted, key)
 	}
-	written, err := change.Reader{Client: c}.Written(ctx, r.plan)
+	saved, err := change.Reader{Client: c}.Saved(ctx, r.plan)
 	if err != nil {
 		return err
 	}
 	own, others := []plan.Service(nil), slices.Clone(r.plan.Services())
-	for _, s := range written {
+	for _, s := range saved {
 		if s.Owner == r.grant.ID {
 			own = append(own, s)
 		} else {
@@ -39,6 +39,7 @@ func (b Batch) check(ctx context.Context, c *client.Client, key keys.Public[keys
 		}
 	}
 	r.own, r.others = plan.HoldersOf(own), plan.HoldersOf(others)
+	r.claimants = plan.HoldersOf(slices.DeleteFunc(slices.Clone(others), plan.Service.Displaced))
 	for _, spec := range standing {
 		if s, refusal := r.plan.FromSpec(r.grant, spec); refusal == 0 {
 			r.take(s)
@@ -87,6 +88,8 @@ type rehearsal struct {
 	grant *plan.Grant
 	// own has the application's saved services, and others those of every other owner.
 	own, others plan.Holders
+	// claimants is others, less the displaced ones, which keep only their ports.
+	claimants plan.Holders
 	// partners has, for a name, a service that is to be diverse from it.
 	partners, claims map[string]string
 	ends             map[ident.Switch]int
@@ -118,7 +121,7 @@ func (r *rehearsal) put(spec *client.ServiceSpec) (_ plan.Refusal, detail string
 		}
 	}
 	if !s.Line {
-		for rival := range r.others.Claims(s.From).Overlapping(s) {
+		for rival := range r.claimants.Claims(s.From).Overlapping(s) {
 			return plan.TrafficTaken, ": " + rival.Name
 		}
 	}

@@ -3,6 +3,7 @@ package provision_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"reflect"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 type applier func(file provision.Batch, prune bool) (*provision.Difference, error)
@@ -169,4 +171,43 @@ func TestACheckRefusesJustWhatAnotherApplicationsServicesWould(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The operators take a part of the bank's prefix. Its service then holds no prefix, and still has both its ports.
+func TestACheckKnowsThatADisplacedServiceKeepsItsPorts(t *testing.T) {
+	for _, c := range []struct {
+		application, row string
+		refused          bool
+	}{
+		{"shop", "new,11.0.0.0/8,w,r,,e,q,7", true},
+		{"shop", "new,e-line,w,r,,e,q,", true},
+		{"shop", "new,10.201.0.0/16,w,,,e,,", false},
+		{"bank", "ip,10.201.0.0/16,w,q,7,e,q,7", false},
+	} {
+		t.Run(c.row, func(t *testing.T) {
+			standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+				cluster.Certify(evidence.CurrentRules.Entry().Raw)
+				bank := cluster.Grant("bank")
+				key := bank
+				if c.application != "bank" {
+					key = cluster.Grant(c.application)
+				}
+				stop := cluster.SaveWrites()
+				reader := must.Get(client.Open(cluster.Config, client.WithDial(cluster.Dial)))
+				defer reader.Close()
+				must.Get(parse(ends+"ip,10.0.0.0/8,w,q,7,e,q,7").Save(t.Context(), reader, bank))
+				stop()
+				w, _ := cluster.Head.View.Plan().Named("w")
+				cluster.Change(&pb.PlanEdit{Services: []*pb.PlanService{{
+					Name: "own", Prefix: evidence.PrefixBytes(netip.MustParsePrefix("10.1.0.0/16")), From: uint32(w), FromPort: "q", FromVlan: 7, To: uint32(w), ToPort: "s",
+				}}})
+				cluster.SaveWrites()
+				d := must.Get(parse(ends+c.row).Compare(t.Context(), reader, key.Public(), false))
+				foreseen := d.Check(t.Context(), reader, key.Public())
+				if _, err := parse(ends+c.row).Save(t.Context(), reader, key); (foreseen != nil) != c.refused || (err != nil) != c.refused {
+					t.Errorf("%s: the check says %v, and the controllers %v", c.row, foreseen, err)
+				}
+			})
+		})
+	}
 }

@@ -156,18 +156,7 @@ func (c *call) holdPlan() (*plan.Plan, client.AsOf, error) {
 
 // written returns the applications' services, each named APPLICATION/NAME.
 func (c *call) written(p *plan.Plan) ([]plan.Service, error) {
-	if len(p.Grants()) == 0 {
-		return nil, nil
-	}
-	written, _, err := c.Written(c.ctx, c.options...)
-	if err != nil {
-		return nil, err
-	}
-	services := opaque.Open(written)
-	for i, s := range services {
-		services[i].Name = p.Grant(s.Owner).Name + "/" + s.Name
-	}
-	return services, nil
+	return change.Reader{Client: c.Client}.Written(c.ctx, p, c.options...)
 }
 
 // complete adds what the arguments say to what the flags have said of a packet. A line has one for each direction.
