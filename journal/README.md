@@ -265,6 +265,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [parts-and-owners](parts-and-owners.md): The replica and the reporter split into parts, one owner for saved and fresh, and why the goal in lines is missed.
 - [shorter-manual](shorter-manual.md): What left the manual, and where each fact went.
 - [trial-of-daily-work](trial-of-daily-work.md): Bandwidth, histories, simulate, drains, the console and upgrades, tried from the manual.
+- [second-reading-of-the-last-changes](second-reading-of-the-last-changes.md): A verdict on each changed test, and what the shorter manual had lost.
 
 ## Superseded
 

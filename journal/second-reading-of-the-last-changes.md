@@ -57,7 +57,7 @@ These were only read: the tests of `latch`, of rates, of the mirror's causes and
 
 The new code of `cli/change`, `state/room`, `cli/provision` and `query/census` was read, with `fabric.Obstacles`.
 
-- **Fixed:** [the check of a file forgot displaced services](bugs/check-forgets-displaced-services.md). Nobody has read that fix a second time.
+- **Fixed:** [the check of a file forgot displaced services](bugs/check-forgets-displaced-services.md). A third model has read that fix.
 - A drain that cannot read the services' paths in 10 s places them afresh, and does not say so. Its forecast is then as rough as a plan's. The manual now tells of that.
 - `booking` is a second account of how the controllers repair and shed, though the search is shared. Only the forecast's test holds the two together.
 
