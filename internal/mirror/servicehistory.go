@@ -119,7 +119,11 @@ func (c *chronicle) lose(cause string) {
 }
 
 // begin ends the open change, or takes its place if both came before the span.
+// A new leader may set block time back, but no change is dated before the one that it follows.
 func (c *chronicle) begin(change *pb.ServiceChange) {
+	if c.open != nil && change.Time.AsTime().Before(c.open.Time.AsTime()) {
+		change.Time = c.open.Time
+	}
 	if at := change.Time.AsTime(); !at.After(c.since) {
 		change.Time = timestamppb.New(c.since)
 	} else if c.open != nil {
