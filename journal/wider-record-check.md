@@ -23,7 +23,7 @@ Joining them would have meant one network of namespaces for both, which did not 
 `remnant` and seven times `vanish` cut the power in turn, at a random moment, and the switches then show their certificates, which would hide a loss. So `powercut` strikes all at once as a switch gets a receipt,
 leaves the two newest disks down, and keeps everyone who has a certificate away until a stranger has had a fresh answer.
 
-At first only 1 cut in 11 left the receipt's certificate on no disk. It now drops the packets in flight too, and counts only the disks that return: 3 of 13 cuts in seed 44001, and 2 of 9 on the frozen code.
+At first only 1 cut in 11 left the receipt's certificate on no disk. It now drops the packets in flight too, and counts only the disks that return: 2 of 9 cuts on the frozen code.
 
 ## False alarms
 
