@@ -221,6 +221,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [generated-reference](generated-reference.md): The reference of commands, settings, metrics and alerts is written from the code.
 - [second-reading-eighth-release](second-reading-eighth-release.md): A second reading of the eighth release.
 - [eighth-release-trial](eighth-release-trial.md): A trial of the eighth release.
+- [wider-record-check](wider-record-check.md): Power cuts, latency, lines, bandwidth and upgrades in the record check, its false alarms, and its planted faults.
 
 ## Measurements
 
