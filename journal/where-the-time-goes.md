@@ -77,6 +77,42 @@ Those are of all reports up to the drill's end. The latencies above also count t
 - **Restarts:** more work. The slowest had the longest log to replay.
 - **Repairs, before:** [derivers that had just restarted](repairs-at-national-size.md). After: the reports of the cuts themselves, and those of core switches.
 
+## The table at the end
+
+This is `hurricane+crashes` on 56751163 with seed 61009, in the same set-up but without profiles. It was the first of [that commit's runs](separate-machines.md#the-final-code), and the limits are counted as above.
+
+| Phase | Limit | 50%; 90%; last |
+|---|--:|---|
+| The switches are certified, s | 3 | 22.2; 27.8; 29.9 |
+| A burst that meets two crashes has its receipts, ms: the first | 200 | 286; 339; 346 |
+| The second, with the hurricane | | 411; 450; 787 |
+| The third | | 332; 390; 419 |
+| Six restarted controllers have voted, s | 1 | 2.0; 3.4; 3.4 |
+
+| Single requests, ms | Limit | Median; p99 |
+|---|--:|---|
+| From a change to its receipt | 65 to 105; 200 | 154; 469 |
+| From a failure with no backup to a working path | 720 | 274; 1,036 |
+
+| Mean share of a machine | Controllers: load | Storm | Switches' hosts: load | Storm |
+|---|--:|--:|--:|--:|
+| Computing | 43% | 24% | 34% | 10% |
+| In the kernel: sending, the tunnel, writing files | 22% | 20% | 21% | 15% |
+| Stolen by the host | 6% | 4% | 4% | 3% |
+| Idle | 29% | 52% | 40% | 72% |
+| Meanwhile, its disk was busy for | 61% | 45% | 1% | 0% |
+| It sent, in Mbit/s | 380 | 121 | 177 | 49 |
+
+| A report's wait from its signing, ms | Batched | Cut | Prepared | Locked | Final | Receipt | All |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Median | 9 | 31 | 28 | 30 | 28 | 8 | 133 |
+| Slowest 1% | 33 | 91 | 124 | 69 | 45 | 26 | 389 |
+
+So the storm is where it was: 2.3 times its limit, with machines that mostly wait for each other. The load is a fifth quicker, and still 10 times its limit.
+
+The last were last because of a fault. Every second with a p99 over 400 ms was that of a burst or the one before it. The one over 500 was the hurricane's, where the slowest updates were the reports of dead switches' neighbours.
+The new leader's first cut came at 154 ms, as in the other bursts, but the last of those reports were not batched until 418 ms. Why was not traced. The load has no long tail.
+
 ## Pushing further
 
 | Drill | Commit | Median; p99; worst 5 s | Repairs' p99 | What broke first |
