@@ -28,7 +28,7 @@ These are the median and the most, of samples of all controllers every 5 s. Size
 | 27 to 30 | 2,578; 3,279 | 1,624; 2,162 | 670; 863 | 1,447; 1,640 | 141; 616 | 60,832; 86,168 | 389; 4,673 |
 
 The medians are level. The most memory rose by 8% from the second row to the last, and was 3,422 MiB in the final export.
-**The restarts would hide a slow leak:** no process lived for over 15 minutes. The oldest went from 2,840 to 3,082 MiB in its first 8 minutes, and had 3,092 after 13.
+**The restarts would hide a slow leak:** no process lived for much over 15 minutes. The oldest went from 2,840 to 3,082 MiB in its first 8 minutes, and had 3,092 after 13.
 Open files were about 70, and once 1,651. The lab's own processes of switches grew from 5.4 to 8.9 GiB each, and had not levelled.
 
 ### What the faults cost
@@ -46,8 +46,9 @@ The times run **from a report's signing to its receipt**, which is less than the
 | The leader is killed | 15 | 363; 536 | 1 | 0 |
 | A disk is wiped | 15 | 352; 1,293 | 2 | 1 |
 
-I read the logs of one bad round of pauses, at 430 s. The two that had crashed voted 3.5 and 6.5 s after their restart, but then fell behind again, twice and three times. Their first checkpoints took 11 and 12 s, where one is usual.
+I read the logs of one bad round of pauses, at 430 s. The two that had crashed voted 3.5 and 6.5 s after their restart, but then fell behind again, three times each. Their first checkpoints took 11 and 12 s, where one is usual.
 When two others paused, the quorum needed both, and answers were stale on and off for 3 s. So **a controller is weak for some 10 s after its first vote**, and two faults in that time act like three or four.
+[An open bug](bugs/slow-controllers-head-stands-still.md) may be part of the cause.
 
 The storm never lets the services settle: 46,000 of them were protected in its first minutes, and 92,000 in its last, against 164,000 after a short storm has ended. About 3,000 were down at any time, as were 3,100 links.
 

@@ -1,6 +1,6 @@
 # Separate machines
 
-## The open questions at the national size
+## The questions at the national size
 
 One machine of 32 cores cannot answer these. The national drill fills it, its memory does not hold half an hour of the storm, and it has no power to cut.
 
@@ -10,6 +10,90 @@ One machine of 32 cores cannot answer these. The national drill fills it, its me
 
 The smallest cluster for one drill is [13 machines of 8 cores](where-the-time-goes.md#set-up). The long storm needs a small fourteenth to follow its record.
 A drill takes 7 to 9 minutes, and there are about 14 kinds, so a second set of 13 plays beside the first.
+
+## The answers
+
+1. [The long storm](national-marathon.md#with-services-on-separate-machines) finished, with level memory and disk. It did not keep promise 4.
+2. No receipt was lost in [real power cuts](#power-cuts). An MTU of 1,500 made no clear difference to a run with crashes. It may slow a recovery.
+3. **Promise 4 is not kept reliably at this size.** With two controllers faulty, the whole run's p99 was 343 to 707 ms, and the worst 5 s were within 500 ms in three runs of thirteen.
+
+The machines were [as before](where-the-time-goes.md#set-up), with chrony, and with loops of idle priority that kept seven cores of each awake. Each set had a second judge, which checked one run while the next played.
+[Every run that ended](runs/national-separate-machines.csv) has a row, the void ones too. The machines were held for 112 minutes, which cost 409 core-hours.
+
+### The final code
+
+These are all the runs of 56751163, each of the hurricane with its 200,000 services unless it says otherwise. Times are in ms unless marked, and bold is over the promise.
+The whole checker found no violation and no lost update in any. Reads failed only in the two in which all seven controllers died.
+
+| Drill | Seed | Median; p99; worst 5 s | Repairs' p99 | Broken paths | First votes, s | Load, s | MiB | Stolen cores | Skew |
+|---|--:|---|--:|--:|---|--:|--:|--:|--:|
+| No faults | 62112 | 111; 225; 245 | 687 | 0 |  | 35 | 2,894 | 0.5 | 3.8 |
+| `crashes` | 61009 | 154; 469; **765** | 1,036 | 0 | 1.7 to 3.4 | 30 | 2,912 | 0.4 | 2.9 |
+|  | 62113 | 145; 418; 442 | 1,093 | 0 | 1.8 to 3.0 | 30 | 2,864 | 0.6 | 3.1 |
+|  | 62212 | 177; 483; **744** | 921 | 0 | 2.2 to 6.4 | 41 | 2,921 | 1.3 | 1.7 |
+| `pauses` | 62109 | 137; 400; 433 | 985 | 0 |  | 53 | 2,980 | 0.6 | 2.2 |
+| `cuts` | 62110 | 144; 378; **644** | 869 | 0 |  | 32 | 2,934 | 0.6 | 2.9 |
+| `grid-with-dc3` | 62111 | 152; 469; **626** | 2,449 | 0 | 6.1 to 6.6 | 32 | 2,983 | 0.3 | 1.7 |
+| `rolling`, for 70 s | 62116 | 151; 390; **567** | 714 | 0 | 2.0 to 3.4 | 27 | 2,825 | 0.6 | 1.8 |
+| `wipe` | 62207 | 150; 343; 402 | 765 | 0 | 6.9 | 35 | 2,932 | 1.5 | 7.4 |
+| `slow` | 62204 | 153; 514; **824** | 822 | 0 |  | 36 | 2,934 | 1.8 | 0.7 |
+| `forge+equivocate+bad-route+dark` | 62205 | 172; 438; **520** | 1,046 | 0 |  | 38 | 2,971 | 1.5 | 1.9 |
+| `creep+rival+stolen` | 62213 | 184; 707; **827** | 1,334 | 2 |  | 44 | 3,023 | 0.7 | 4.1 |
+| `all-crash` | 62114 | 153; 7,453; **8,186** | 5,333 | 33 | 1.8 to 2.0 | 34 | 2,795 | 0.6 | 3.1 |
+| `crashes`, with `gen --bandwidth` | 62206 | 182; 512; **600** | 2,359 | 487 | 2.2 to 4.5 | 36 | 2,945 | 1.2 | 3.9 |
+| `writes-5k` | 62115 | 225; 553; **571** | 2,680 | 0 |  | 28 | 3,274 | 0.6 | 0.8 |
+| `crashes`, at an MTU of 1,500 | 62214 | 186; 514; **637** | 1,253 | 0 | 2.2 to 3.8 | 42 | 2,857 | 1.4 | 1.4 |
+| Power cuts, at an MTU of 1,500 | 62215 | 152; 10,318; **11,605** | 6,465 | 3 | 4.3 to 17.2 | 62 | 2,903 | 2.2 | 2.8 |
+
+Stolen cores are the most that one controller's machine lost to its host, as a mean over the storm. The seeds that begin with 622 were played on the other set of machines, which lost about twice as much.
+**The lab refuses to quote the runs whose skew is over 3 ms.** It reads the clocks while the switches boot, which may inflate the skew, but I did not show that.
+It also calls `slow`, `grid-with-dc3` and `all-crash` not judged, as their switches lagged by 140 to 244 ms at p99. The others lagged by 61 to 86, which is counted in the waits.
+
+- **The misses are mostly single seconds,** those of a burst that meets the fault. Only `creep+rival+stolen` was slow for long: 14 of its 30 seconds had a p99 over 500. Its robbed switch's p99 was 235, and its two broken paths ended at that switch, whose key was contested.
+- **`all-crash`:** commits resumed 1.9 s after the restart, and the backlog took 7.9 s. 3,311 reads failed, of which 1,204 met a controller that had started.
+- **Bandwidth:** 485 of the 487 broken paths were stopped for lack of room. No link ended overbooked. Settling took 74 s, against 26 to 29 in all other runs.
+- **`writes-5k`:** 4,472 writes a second were applied, and they carried after 4.7 s at p99.
+- Rules changed 0.07 to 0.13 times for each update, 0.29 times in the grid's failure, and 0.62 with the writes.
+
+### Beside the last release
+
+Each release played `hurricane+crashes` with its own lab. The first two pairs had the same machines, but **half an hour apart and not in turn**. In the first pair the release lost more to the host.
+
+| Drill | Seed | Median; p99; worst 5 s | Repairs' p99 | Broken paths | First votes, s | Load, s | MiB | Stolen cores | Skew |
+|---|--:|---|--:|--:|---|--:|--:|--:|--:|
+| 5be4ffd7 | 61009 | 255; 810; **992** | 21,415 | 0 | 3.0 to 5.4 | 45 | 4,116 | 1.5 | 2.0 |
+| 56751163 | 61009 | 154; 469; **765** | 1,036 | 0 | 1.7 to 3.4 | 30 | 2,912 | 0.4 | 2.9 |
+| 5be4ffd7 | 62113 | 225; 526; **593** | 17,832 | 0 | 3.0 to 5.3 | 38 | 4,130 | 0.5 | 1.5 |
+| 56751163 | 62113 | 145; 418; 442 | 1,093 | 0 | 1.8 to 3.0 | 30 | 2,864 | 0.6 | 3.1 |
+| 5be4ffd7 | 62212 | 251; 913; **1,112** | 23,646 | 0 | 3.3 to 6.7 | 52 | 4,176 | 0.8 | 2.3 |
+| 56751163, on the other machines | 62212 | 177; 483; **744** | 921 | 0 | 2.2 to 6.4 | 41 | 2,921 | 1.3 | 1.7 |
+
+The release settled in 45 to 51 s, against 26 or 27. Some of the gain in waits may be the hosts', or the lab's. That in repairs and memory is too large for that.
+
+### Power cuts
+
+The machines were cut off, killed, and lost what they had not synced. Their kernels stayed up, so there was no boot to wait for. First dc3's two machines went, for about 15 s, and then all seven at once.
+
+| Commit; MTU | Receipts checked | Violations; lost updates | dc3 votes again, s | All seven vote, s | Commits resume; backlog gone, s | Failed reads |
+|---|--:|---|---|---|---|--:|
+| b985b1d0; 60,000 | 1,866,715 | 0; 0 | 5.9 and 6.1 | 1.9 to 2.2 | 2.0; 8.8 | 5,377 |
+| 56751163; 1,500 | 1,656,348 | 0; 0 | 7.9; the other had not within 13 | 4.3 to 4.7, and one 17.2 | 4.4; 14.6 | 6,960 |
+
+The first is close to what the lab's own `crash` gives. The second took twice as long, and its load 62 s. It had the smaller MTU, but also the slower machines, of which one lost 2.2 cores. One run cannot tell those apart.
+
+### An MTU of 1,500
+
+The routes between the machines had that MTU from the switches' boot to the end of the storm. The exports and the records went at 60,000.
+The tunnels did not saturate [as they once had](national-on-separate-machines.md#what-they-showed). Against the other run with crashes on the same machines, the load took 42 s for 41, and the kernel had 20% of a controller's machine in both.
+That MTU was set on routes, and the tunnels still joined packets for their own way between the hosts. They dropped about 50,000 to 70,000 of a controller's packets in the boot, and none in the storm.
+
+### What went wrong, and what was not tried
+
+- **Four runs are void, because my loops starved them.** Linux shares the cores between sessions before it looks at priorities, and those drills were started from another session. `kernel.sched_autogroup_enabled=0` ends that. The long storm shared its loops' session.
+- **One of those also had 77 violations, by my error.** I replaced a host of switches 20 s into the load, and its record of what it had signed went with it. The checker then found early reports "which no switch signed". The switches that it names are all of one region, which was that host's.
+- **A run can die before its schedule,** when the reading of a clock times out in the switches' boot. That happened once. `figures` should read the clocks before it lets the parts start.
+- Three machines that lost about 3 cores to their hosts were replaced between runs. Their runs are in the list.
+- **Not tried:** nine controllers, the tenfold network, a second seed of any kind but crashes, and the whole checker on the other lies, which only the long storm told, for 6 s at a time.
 
 ## What they showed after the second release
 
