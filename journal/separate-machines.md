@@ -49,7 +49,7 @@ Stolen cores are the most that one controller's machine lost to its host, as a m
 **The lab refuses to quote the runs whose skew is over 3 ms.** It reads the clocks while the switches boot, which may inflate the skew, but I did not show that.
 It also calls `slow`, `grid-with-dc3` and `all-crash` not judged, as their switches lagged by 140 to 244 ms at p99. The others lagged by 61 to 86, which is counted in the waits.
 
-- **The misses are mostly single seconds,** those of a burst that meets the fault. Only `creep+rival+stolen` was slow for long: 14 of its 30 seconds had a p99 over 500. Its robbed switch's p99 was 235, and its two broken paths ended at that switch, whose key was contested.
+- **The misses are one to six seconds of a run,** often those of a burst that meets the fault. Of the runs with two faulty, only `creep+rival+stolen` was slow for longer: 14 of its 30 seconds had a p99 over 500. Its robbed switch's p99 was 235, and its two broken paths ended at that switch, whose key was contested.
 - **`all-crash`:** commits resumed 1.9 s after the restart, and the backlog took 7.9 s. 3,311 reads failed, of which 1,204 met a controller that had started.
 - **Bandwidth:** 485 of the 487 broken paths were stopped for lack of room. No link ended overbooked. Settling took 74 s, against 26 to 29 in all other runs.
 - **`writes-5k`:** 4,472 writes a second were applied, and they carried after 4.7 s at p99.
@@ -72,7 +72,7 @@ The release settled in 45 to 51 s, against 26 or 27. Some of the gain in waits m
 
 ### Power cuts
 
-The machines were cut off, killed, and lost what they had not synced. Their kernels stayed up, so there was no boot to wait for. First dc3's two machines went, for about 15 s, and then all seven at once.
+The machines' programs died with no connection closed, and lost what they had not synced. Their kernels stayed up, so there was no boot to wait for. First dc3's two machines went, for about 15 s, and then all seven at once.
 
 | Commit; MTU | Receipts checked | Violations; lost updates | dc3 votes again, s | All seven vote, s | Commits resume; backlog gone, s | Failed reads |
 |---|--:|---|---|---|---|--:|
