@@ -18,7 +18,7 @@ Single runs of the computation alone, in CPU seconds with the loading of the fil
 | Design | Seed 771 | Another network, with a duct for each pair of regions | Failures that leave no room, at seed 771 |
 |---|--:|--:|--:|
 | The deriver's search for every broken path, then its shedding step by step | 732 | | 7 |
-| The same search only where local detours do not prove that all fit (ec73a7b9) | 409 | | 8 |
+| The same search only where local detours do not prove that all fit (25ecec42) | 409 | | 8 |
 | Where over 16 break, each keeps its ends and takes the fewest hops with room between them | 68 | 158 | 6 |
 | And a cut that left one service no room is tried first for the next | | 65 | |
 

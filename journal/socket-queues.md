@@ -7,7 +7,7 @@
 After all seven crash, the national backlog took 10.9 s while half of the controllers' cores seemed idle. [Profiles showed no bound](highest-rate.md). On the reference network, the load was slower than the last release's, and the peak of memory two fifths higher.
 
 So each controller logged its queues four times a second (03aeb5ec), and later wrote an execution trace of the six seconds after its start. A small program told the story of the last switches from the history: what they signed, sent and received, and when (297c5f58).
-All three are on the branch `keep-speed-probe`. Each found a cause that no profile had shown.
+All three are in 9dd758a3. Each found a cause that no profile had shown.
 
 Two set-ups were used:
 
@@ -100,14 +100,14 @@ The fix is ten lines: the core keeps one earlier certificate until its block is 
 | Controllers that fell back to catching up | 1, 2, 0, 2 | 0, 0, 1, 0 |
 | Loaded, s | 14.0, 14.0, 9.1, 8.6 | 10.6, 9.5, 10.5, 8.2 |
 
-**It is not on main,** but on `keep-speed-moving-head`. It passes the tests of the replica and of lab/sim. But it changes when the consensus core makes blocks final, and there was no time for a campaign in the simulator, the planted bugs or the models. See [the bug](bugs/slow-controllers-head-stands-still.md).
+**It is not on main,** but in 9ec26ced. It passes the tests of the replica and of lab/sim. But it changes when the consensus core makes blocks final, and there was no time for a campaign in the simulator, the planted bugs or the models. See [the bug](bugs/slow-controllers-head-stands-still.md).
 
 The national peak was not traced. The storm there has 1.3 to 1.5 GiB of heap and 0.8 to 0.9 of arena. The arena is at its largest while a whole checkpoint, which takes 10 s, holds an old version: 930 MiB in use, against 630.
 
 ## Wrong guesses, and spoilt runs
 
 - **The credit's window,** whose floor over a slow commit happens to give 30,000 a second. The log showed nobody in line.
-- **The room for tables.** With four times as much (77227825, on `keep-speed-room-for-tables`), the load took 13.4, 11.6 and 11.2 s against 13.4, 12.7 and 11.2. The quiet switches' tail hid any gain, so it is worth timing again.
+- **The room for tables.** With four times as much (77227825), the load took 13.4, 11.6 and 11.2 s against 13.4, 12.7 and 11.2. The quiet switches' tail hid any gain, so it is worth timing again.
 - **The loop.** It is busy for 60 to 90% of the time in the backlog, but for 60% in the storm too. Turns grow as they get rarer.
 - **Three runs on separate machines are void.** The loops that keep their cores awake were in another session than the drill, and Linux shares the cores among sessions before it looks at priorities. The controllers got a flat 2.8 cores with twelve threads ready.
 

@@ -34,7 +34,7 @@ The first two were seen, and the rules replaced. The lead, a model who wrote nei
 | After a crash of all, any three give all that was saved | A switch's receipt too, within 5 s. It failed in seed 41001, where the one switch with that receipt was cut off. The manual exempts just that. | What five disks had, at once. A receipt, once its switch is in reach. |
 | What is saved stays | No link down while its frames pass. It failed a play of the CI's `record/lies`: an agent restarted with a new key and reached no controller, and its neighbour gave the link up after 10 s, as it must. | That case is excused, unless both ends were served meanwhile. |
 
-Five more corners were found by reading, and never seen. Nobody else has read these changes.
+Five more corners were found by reading, and never seen. Two other models have [read these changes](second-reading-of-the-last-changes.md#the-record-check).
 
 - A put that a lossy recovery gave up, and that was saved again with another result, may have had its rules. Its packets are now lawful.
 - A rule may name a new link before a switch on the way has its number. The packet is now followed again.
