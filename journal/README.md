@@ -239,6 +239,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [timings](timings.md): Which calls and commands had become slower.
 - [third-release-figures](third-release-figures.md): The tables of eb3a524.
 - The reports of the fourth and fifth releases' runs: [performance](runs/performance.md), [promises](runs/promises.md), [peers](runs/peers.md), [growth](runs/growth.md) and [timings](runs/timings.md).
+- [figures-of-the-eighth-release](figures-of-the-eighth-release.md): The runs behind the manual's figures, what got worse, and the earlier figures of drills that were not repeated.
 
 ## Trials and reviews
 

@@ -29,4 +29,6 @@ On [separate machines](../national-on-separate-machines.md) it was 545 to 738 ms
 
 **With source routes, early receipts and the head start**, [on separate machines](../where-the-time-goes.md), the worst 5 s have 523 ms with services and crashes, and 418 with two stalling leaders.
 
+**At 56751163**, the worst 5 s were within 500 ms in [three of thirteen runs](../separate-machines.md#the-final-code) with two faulty controllers, and at most 827.
+
 **Test.** `TestABurstThatFallsOnOneHomePaysForOneCommit` in lab/sim. Only a drill shows the rest.
