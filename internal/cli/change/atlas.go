@@ -41,7 +41,7 @@ func (w *world) keptIn(other *world) []uint32 {
 	}
 	kept, sameIDs := slices.Repeat([]uint32{spoilt}, w.Plan.NumLinks()), w.Plan.SameWiring(other.Plan)
 	for there := range uint32(other.Plan.NumLinks()) {
-		if !other.usable(there) {
+		if !other.carries(there) {
 			continue
 		}
 		here, has := there, sameIDs
@@ -49,10 +49,10 @@ func (w *world) keptIn(other *world) []uint32 {
 			here, has = w.Plan.LinkAt(l.A, l.APort)
 			has = has && unpriced(w.Plan.Link(here)) == unpriced(l)
 		}
-		if !has || !w.usable(here) || w.costs.Weight(here) > other.costs.Weight(there) {
+		if !has || !w.carries(here) || w.carrying.Weight(here) > other.carrying.Weight(there) {
 			return nil
 		}
-		if w.costs.Weight(here) == other.costs.Weight(there) {
+		if w.carrying.Weight(here) == other.carrying.Weight(there) {
 			kept[here] = there
 		}
 	}
@@ -91,21 +91,12 @@ func (w *world) keeping(s plan.Service, way lawful.Way, kept []uint32) lawful.Wa
 	}
 	way.Links = slices.Clone(way.Links)
 	for i, link := range way.Links {
-		if way.Links[i] = kept[link]; kept[link] == spoilt || w.Shut(ident.Switch(way.Switches[i]), kept[link]) {
+		if way.Links[i] = kept[link]; kept[link] == spoilt || w.Deaf[ident.Switch(way.Switches[i])] {
 			return lawful.Way{}
 		}
 	}
 	return way
 }
 
-// heard returns the atlas in which no path leaves a switch that takes no new rules.
-func (a atlas) heard() atlas {
-	kept := a.keptIn(a.world)
-	for id := range uint32(len(kept)) {
-		if a.Shut(a.Plan.Link(id).A, id) { // A search that goes round such a link may meet a deaf switch that the way does not show.
-			kept = nil
-			break
-		}
-	}
-	return a.narrowed(a.hearing(), kept, a.services)
-}
+// heard returns the atlas in which no path relies on a switch that takes no new rules.
+func (a atlas) heard() atlas { return a.narrowed(a.hearing(), a.keptIn(a.world), a.services) }

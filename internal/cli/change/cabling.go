@@ -18,8 +18,8 @@ type Cabling struct {
 	wire *pb.PlanCabling
 	// up gives each link's own cost, or evidence.PlanCost. Its keys have no floor.
 	up map[plan.Link]uint32
-	// shut has the ports that let no service in.
-	shut map[fact.End]bool
+	// shut has those of them that carry no service, either way.
+	shut map[plan.Link]bool
 	// written has the applications' services.
 	written []plan.Service
 	// idle has the switches that take no services. A change's file does not keep them.
@@ -83,7 +83,7 @@ func parseCabling(wire *pb.PlanCabling) *Cabling {
 	if wire == nil {
 		return nil
 	}
-	c := &Cabling{wire: wire, up: make(map[plan.Link]uint32, len(wire.Up)), shut: map[fact.End]bool{}}
+	c := &Cabling{wire: wire, up: make(map[plan.Link]uint32, len(wire.Up)), shut: map[plan.Link]bool{}}
 	for _, record := range wire.Written {
 		if s, err := plan.DecodeService(record); err == nil {
 			c.written = append(c.written, s)
@@ -93,7 +93,7 @@ func parseCabling(wire *pb.PlanCabling) *Cabling {
 		c.up[linkOf(l)] = min(l.Floor, evidence.MaxCost)
 	}
 	for _, l := range wire.Shut {
-		c.shut[fact.End{Switch: ident.Switch(l.A), Name: l.APort}], c.shut[fact.End{Switch: ident.Switch(l.B), Name: l.BPort}] = true, true
+		c.shut[linkOf(l)] = true
 	}
 	slices.Sort(wire.Absent)
 	return c

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/process/cores"
@@ -267,16 +266,8 @@ func (c *comparison) services(fates []fate) Tally {
 }
 
 func (c *comparison) tally(pairs []pair) Tally {
-	ways, workers := make([][2]lawful.Way, len(pairs)), cores.Count()
-	var wg sync.WaitGroup
-	for first := range workers {
-		wg.Go(func() {
-			for i := first; i < len(pairs); i += workers {
-				ways[i] = [2]lawful.Way{c.before.between(pairs[i]), c.after.between(pairs[i])}
-			}
-		})
-	}
-	wg.Wait()
+	ways := make([][2]lawful.Way, len(pairs))
+	cores.Fill(len(pairs), func(i int) { ways[i] = [2]lawful.Way{c.before.between(pairs[i]), c.after.between(pairs[i])} })
 	t := Tally{Total: len(pairs)}
 	for i, ends := range pairs {
 		c.compare(&t, "", ends, ways[i][0], ways[i][1], false)

@@ -131,10 +131,10 @@ func formerly(were, some []plan.Service) []plan.Service {
 	return slices.DeleteFunc(slices.Clone(were), func(s plan.Service) bool { return !named[s.Name] && !named[partnerOf(s)] })
 }
 
-// hearing returns the world in which no path leaves a switch that takes no new rules.
+// hearing returns the world in which no path relies on a switch that takes no new rules.
 func (w *world) hearing() *world {
 	heard := *w
-	heard.Shut = func(from ident.Switch, link uint32) bool { return w.deaf[from] || w.Shut(from, link) }
+	heard.Deaf = w.deaf
 	return &heard
 }
 

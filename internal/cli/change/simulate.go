@@ -5,12 +5,12 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/route"
 )
@@ -50,7 +50,7 @@ func Simulate(ctx context.Context, p *plan.Plan, cabling *Cabling, now time.Time
 	}
 	s := simulator{world: ground.timeline(p)(now), services: cabling.services(p), failures: failuresOf(p, kinds), ends: make([]pair, p.NumLinks())}
 	for id := range uint32(p.NumLinks()) {
-		if l := p.Link(id); s.usable(id) && !s.Shut(l.A, id) && !s.Shut(l.B, id) {
+		if l := p.Link(id); s.carries(id) {
 			s.ends[id] = pair{l.A, l.B}
 		}
 	}
@@ -133,16 +133,11 @@ func (s *simulator) constrain(ctx context.Context) {
 			taking[link] = append(taking[link], f)
 		}
 	}
-	var begun atomic.Int64
-	var wg sync.WaitGroup
-	for range cores.Count() {
-		wg.Go(func() {
-			for i := begun.Add(1) - 1; int(i) < len(groups) && ctx.Err() == nil; i = begun.Add(1) - 1 {
-				s.search(groups[i], taking)
-			}
-		})
-	}
-	wg.Wait()
+	cores.Fill(len(groups), func(i int) {
+		if ctx.Err() == nil {
+			s.search(groups[i], taking)
+		}
+	})
 }
 
 // search judges one service or a diverse pair, given the failures that take each link.
@@ -217,9 +212,8 @@ func (s *simulator) moveHalf(k int, open, group []int, services []plan.Service, 
 			own = append(own, f)
 		}
 	}
-	both, terms, beside := lawful.PairOf(s.Plan, &services[0], &services[1], nil), lawful.TermsOf(s.Plan, services[k]), s.Network
-	ban := both.Beside(were[1-k].Route)
-	beside.Router = beside.Router.Avoiding(ban.Switches, ban.Links)
+	both, terms := lawful.PairOf(s.Plan, &services[0], &services[1], nil), lawful.TermsOf(s.Plan, services[k])
+	beside := s.Avoiding(both.Beside(were[1-k].Route))
 	return append(left, s.sift(own, len(own), group, func(failures []int) ([]lawful.Way, bool) {
 		ways := slices.Clone(were)
 		ways[k].Route, ways[k].Found = s.without(beside, failures).Route(terms)
@@ -233,8 +227,7 @@ func (s *simulator) without(n lawful.Network, failures []int) lawful.Network {
 	for _, f := range failures {
 		links = append(links, s.failures[f].links...)
 	}
-	n.Router = n.Router.Avoiding(nil, links)
-	return n
+	return n.Avoiding(diverse.Ban{Links: links})
 }
 
 func (s *simulator) seversAny(failure int, group []int) bool {

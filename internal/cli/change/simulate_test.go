@@ -75,7 +75,7 @@ func (w weather) cabling(p *plan.Plan) *change.Cabling {
 	for sw := range ident.Switch(p.NumSwitches()) {
 		c := client.Conditions{Forwards: true}
 		for _, id := range p.LinksOf(sw) {
-			if w.shut[id] {
+			if l := p.Link(id); w.shut[id] && sw == [...]ident.Switch{l.A, l.B}[id%2] { // One end shuts it both ways.
 				c.Faults = append(c.Faults, client.Fault{Kind: "no_room", Port: p.Link(id).From(sw).Port})
 			}
 		}
@@ -92,12 +92,12 @@ func (w weather) cabling(p *plan.Plan) *change.Cabling {
 func (w weather) ways(p *plan.Plan, failed []uint32, dead ...ident.Switch) map[string]lawful.Way {
 	table := costs.New(p.NumLinks()).Edit()
 	for id := range uint32(p.NumLinks()) {
-		if l := p.Link(id); !w.down[id] && !slices.Contains(failed, id) && !lawful.IsDrained(p, id, p.Founded()) {
+		if l := p.Link(id); !w.down[id] && !w.shut[id] && !slices.Contains(failed, id) && !lawful.IsDrained(p, id, p.Founded()) {
 			table.Set(id, l.Floor)
 			table.SetUnvouched(id, w.absent[l.A] && w.absent[l.B])
 		}
 	}
-	n := lawful.Network{Plan: p, Router: must.Get(route.New(p.Topology())).At(table.Table()), Shut: func(_ ident.Switch, link uint32) bool { return w.shut[link] }}
+	n := lawful.Network{Plan: p, Router: must.Get(route.New(p.Topology())).At(table.Table())}
 	alive := slices.DeleteFunc(slices.Clone(p.Services()), func(s plan.Service) bool { return slices.Contains(dead, s.From) })
 	ways := map[string]lawful.Way{}
 	for i, way := range n.Routes(alive) {

@@ -15,8 +15,10 @@ type pair [2]ident.Switch
 
 // world is a plan at some time, with the costs that it gives some cabling.
 type world struct {
+	// Network is for services, and has the links of carrying. Queries get their routes from queries, which has the shut links too.
 	lawful.Network
-	costs costs.Table
+	queries         *route.Router
+	costs, carrying costs.Table
 	// drained has the switches that are drained whole, and deaf those that take no new rules.
 	drained, deaf map[ident.Switch]bool
 }
@@ -28,7 +30,7 @@ type timeline func(time.Time) *world
 type ground struct {
 	graph     *route.Graph
 	undrained costs.Table
-	shut      lawful.Fault
+	shut      []uint32
 	deaf      map[ident.Switch]bool
 }
 
@@ -37,23 +39,19 @@ func groundOf(p *plan.Plan, cabling *Cabling) (ground, error) {
 	if err != nil {
 		return ground{}, err
 	}
-	table, deaf := costs.New(p.NumLinks()).Edit(), map[ident.Switch]bool{}
+	table, deaf, shut := costs.New(p.NumLinks()).Edit(), map[ident.Switch]bool{}, []uint32(nil)
 	for id := range uint32(p.NumLinks()) {
 		l := p.Link(id)
 		if judged := cabling.judge(p, l); judged.Status() == fact.Usable {
 			table.Set(id, judged.Cost())
 			table.SetUnvouched(id, cabling.absent(l.A) && cabling.absent(l.B))
+			if cabling != nil && cabling.shut[unpriced(l)] {
+				shut = append(shut, id)
+			}
 		}
 	}
 	for _, sw := range cabling.encode().GetDeaf() {
 		deaf[ident.Switch(sw)] = true
-	}
-	shut := func(from ident.Switch, link uint32) bool {
-		if cabling == nil || len(cabling.shut) == 0 {
-			return false
-		}
-		far := p.Link(link).From(from)
-		return cabling.shut[fact.End{Switch: far.Peer, Name: far.PeerPort}]
 	}
 	return ground{graph, table.Table(), shut, deaf}, nil
 }
@@ -72,8 +70,17 @@ func (g ground) timeline(p *plan.Plan) timeline {
 				}
 			}
 		}
-		left := table.Table()
-		return &world{lawful.Network{Plan: p, Router: g.graph.At(left), Shut: g.shut}, left, drained, g.deaf}
+		w := &world{costs: table.Table(), drained: drained, deaf: g.deaf}
+		w.queries, w.carrying = g.graph.At(w.costs), w.costs
+		if w.Network = (lawful.Network{Plan: p, Router: w.queries}); len(g.shut) > 0 {
+			table = w.costs.Edit()
+			for _, id := range g.shut {
+				table.Set(id, costs.Unusable)
+			}
+			w.carrying = table.Table()
+			w.Router = g.graph.At(w.carrying)
+		}
+		return w
 	}
 }
 
@@ -90,7 +97,7 @@ func (p *Proposal) timelines(cabling *Cabling) (before, after timeline, _ error)
 // between returns the route between two switches, as a query gives it.
 func (w *world) between(ends pair) (way lawful.Way) {
 	if w.Plan.Switch(ends[0]) != nil && w.Plan.Switch(ends[1]) != nil {
-		way.Route, way.Found = w.Router.Route(uint32(ends[0]), uint32(ends[1]))
+		way.Route, way.Found = w.queries.Route(uint32(ends[0]), uint32(ends[1]))
 	}
 	return way
 }
@@ -117,8 +124,11 @@ func (w *world) links(r route.Route) []plan.Link {
 
 func (w *world) usable(link uint32) bool { return w.costs.At(link) != costs.Unusable }
 
-// open reports whether a new path can take a link either way.
+// carries reports whether a link takes services.
+func (w *world) carries(link uint32) bool { return w.carrying.At(link) != costs.Unusable }
+
+// open reports whether any new path can take a link.
 func (w *world) open(link uint32) bool {
 	l := w.Plan.Link(link)
-	return w.usable(link) && !w.deaf[l.A] && !w.deaf[l.B] && !w.Shut(l.A, link) && !w.Shut(l.B, link)
+	return w.carries(link) && !w.deaf[l.A] && !w.deaf[l.B]
 }

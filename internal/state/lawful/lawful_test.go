@@ -59,7 +59,7 @@ func TestOnlyTheFirstOfAPairGetsTheOnlyWay(t *testing.T) {
 	if ways := n.Routes(pair); !slices.Equal(ways[0].Switches, long) || !slices.Equal(ways[1].Switches, short) || ways[0].Unpaired {
 		t.Errorf("with two ways: %+v", ways)
 	}
-	n.Shut = func(from ident.Switch, _ uint32) bool { return from == 1 }
+	n.Deaf = map[ident.Switch]bool{1: true}
 	if ways := n.Routes(pair); ways[0].Found || !slices.Equal(ways[1].Switches, long) || !ways[0].Unpaired || !ways[1].Unpaired {
 		t.Errorf("with one way: %+v", ways)
 	}

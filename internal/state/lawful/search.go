@@ -15,9 +15,6 @@ const maxSearches = 8
 // Searcher finds a route with some router.
 type Searcher func(*route.Router) (route.Route, bool)
 
-// Fault reports whether a route should not leave a switch by a link.
-type Fault func(from ident.Switch, link uint32) bool
-
 // Search is the Searcher of the cheapest route that keeps to the terms.
 func (t Terms) Search(router *route.Router) (route.Route, bool) {
 	return t.Constrain(t.Unconstrained, router)
@@ -61,45 +58,46 @@ func (t Terms) Constrain(search Searcher, router *route.Router) (route.Route, bo
 
 // Network is a version's links, as services can use them.
 type Network struct {
-	Plan   *plan.Plan
+	Plan *plan.Plan
+	// Router has only the links that take services. One that is shut at either end takes none, either way.
 	Router *route.Router
-	// Shut, unless nil, says which usable links take no service in one direction.
-	Shut Fault
+	// Deaf has the switches that are not to be relied on. A route may end at one, since the service has no other end, but start no leg there.
+	Deaf map[ident.Switch]bool
 }
 
-// Clear searches again until a route has no shut link. Each time it also avoids all the shut links of each switch that the last left by one.
-// If that takes too long, it reads the whole network, and avoids each link that is shut either way.
-func (n Network) Clear(r route.Route, search Searcher) (_ route.Route, ok bool) {
-	var avoided []uint32
-	for range maxSearches {
-		known := len(avoided)
-		for i, link := range r.Links {
-			if from := ident.Switch(r.Switches[i]); n.Shut != nil && n.Shut(from, link) {
-				avoided = append(avoided, slices.DeleteFunc(slices.Clone(n.Plan.LinksOf(from)), func(l uint32) bool { return !n.Shut(from, l) })...)
-			}
+// Avoiding returns the network without some switches and links.
+func (n Network) Avoiding(ban diverse.Ban) Network {
+	n.Router = n.Router.Avoiding(ban.Switches, ban.Links)
+	return n
+}
+
+// Route returns that of a service, whatever its partner does. Thousands of switches may be deaf, so at first it avoids only those that it meets.
+func (n Network) Route(t Terms) (route.Route, bool) {
+	from, to := t.Service.From, t.Service.To
+	harmless := func(sw uint32) bool { return !n.Deaf[ident.Switch(sw)] || ident.Switch(sw) == to }
+	for searches := 1; harmless(uint32(from)); searches++ {
+		r, ok := t.Search(n.Router)
+		if !ok {
+			break
 		}
-		if len(avoided) == known {
+		if len(n.Deaf) == 0 {
 			return r, true
 		}
-		if r, ok = search(n.Router.Avoiding(nil, avoided)); !ok {
-			return route.Route{}, false
+		met := slices.DeleteFunc(slices.Clone(r.Switches), harmless)
+		if len(met) == 0 {
+			if slices.ContainsFunc(append(r.Waypoints(), 0), func(i int) bool { return i < len(r.Links) && n.Deaf[ident.Switch(r.Switches[i])] }) {
+				break
+			}
+			return r, true
 		}
-	}
-	for link := range uint32(n.Plan.NumLinks()) {
-		if l := n.Plan.Link(link); n.Shut(l.A, link) || n.Shut(l.B, link) {
-			avoided = append(avoided, link)
+		if searches == maxSearches {
+			for sw := range n.Deaf {
+				met = append(met, uint32(sw))
+			}
 		}
+		n = n.Avoiding(diverse.Ban{Switches: slices.DeleteFunc(met, harmless)})
 	}
-	return search(n.Router.Avoiding(nil, avoided))
-}
-
-// Route returns that of a service, whatever its partner does.
-func (n Network) Route(t Terms) (route.Route, bool) {
-	r, ok := t.Search(n.Router)
-	if !ok {
-		return route.Route{}, false
-	}
-	return n.Clear(r, t.Search)
+	return route.Route{}, false
 }
 
 // Way is a service's route, if it has one.
@@ -141,7 +139,7 @@ func (n Network) Routes(services []plan.Service) []Way {
 
 func (n Network) pair(both [2]Terms) ([2]route.Route, bool) {
 	routes, ok, _ := PairOf(n.Plan, both[0].Service, both[1].Service, func(side int, ban diverse.Ban) (route.Route, bool) {
-		return Network{n.Plan, n.Router.Avoiding(ban.Switches, ban.Links), n.Shut}.Route(both[side])
+		return n.Avoiding(ban).Route(both[side])
 	}).Find()
 	return routes, ok
 }
