@@ -31,6 +31,7 @@ type Failure struct {
 	// Unpaired names both halves of each diverse pair that would be left a route for either, but not for both.
 	// Lost has the later by name, while the controllers stop whichever does not carry traffic then.
 	Unpaired []string `json:"unpaired,omitempty"`
+	Shortage
 
 	// links has those that go down, and dead the switch that fails, if one does.
 	links []uint32

@@ -8,21 +8,11 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
-// roleSet has a bit for each of netfile.Roles.
-type roleSet uint32
-
-func rolesOf(roles ...plan.Role) (set roleSet) {
-	for _, role := range roles {
-		set |= 1 << (1 + slices.Index(netfile.Roles, role))
-	}
-	return set
-}
-
 // piece is a switch's entry in pieces. Size and roles are those of all the switches under it.
 type piece struct {
 	parent, next ident.Switch
 	size         int32
-	roles        roleSet
+	roles        netfile.RoleSet
 }
 
 // pieces are the connected parts of a network, as a union-find forest whose joins can be undone. Each one's switches form a ring by next.
@@ -34,13 +24,13 @@ type pieces struct {
 // joining has a root that was put under another, and the roles that the other had.
 type joining struct {
 	child ident.Switch
-	roles roleSet
+	roles netfile.RoleSet
 }
 
 func newPieces(p *plan.Plan) *pieces {
 	ps := &pieces{of: make([]piece, p.NumSwitches())}
 	for sw := range ident.Switch(len(ps.of)) {
-		ps.of[sw] = piece{sw, sw, 1, rolesOf(p.Switch(sw).Role)}
+		ps.of[sw] = piece{sw, sw, 1, netfile.SetOf(p.Switch(sw).Role)}
 	}
 	return ps
 }
@@ -78,7 +68,7 @@ func (ps *pieces) undo(kept int) {
 }
 
 // connects reports whether a path joins two switches by way of some roles. It may go to each and come back.
-func (ps *pieces) connects(ends pair, via roleSet) bool {
+func (ps *pieces) connects(ends pair, via netfile.RoleSet) bool {
 	root := ps.root(ends[0])
 	return root == ps.root(ends[1]) && ps.of[root].roles&via == via
 }

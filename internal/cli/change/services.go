@@ -49,6 +49,24 @@ func partnerOf(s plan.Service) string {
 	return strings.TrimSuffix(s.Name, ownName(s)) + s.DiverseFrom()
 }
 
+// alone is the partner of a service that has none.
+const alone = -1
+
+// partnersOf returns the index of each service's partner, if they name each other.
+func partnersOf(services []plan.Service) []int {
+	partners, halves := slices.Repeat([]int{alone}, len(services)), map[string]int{}
+	for i, s := range services {
+		if s.Constraints == "" {
+			continue
+		}
+		if j, met := halves[partnerOf(s)]; met && partnerOf(services[j]) == s.Name {
+			partners[i], partners[j] = j, i
+		}
+		halves[s.Name] = i
+	}
+	return partners
+}
+
 // ways asks package lawful, on all cores. The controllers may let either half of a pair with no two paths carry, so each has its own way.
 func (w *world) ways(services []plan.Service) []lawful.Way {
 	own, shares, seed := slices.Clone(services), make([][]int, cores.Count()), maphash.MakeSeed()

@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/route"
 )
@@ -20,9 +21,11 @@ type Simulation struct {
 	// Services counts the plan's and the applications', and Unrouted names those that have no route already.
 	Services int      `json:"services"`
 	Unrouted []string `json:"unrouted"`
+	// Waiting names those that have a route, and no room on any.
+	Waiting []string `json:"waiting,omitempty"`
 	// Deaf names the switches that take no new rules. Routes through them count, though the controllers may be unable to lay those.
 	Deaf []string `json:"taking_no_rules"`
-	// Tried counts the failures, and Failures has those that lose a service, worst first.
+	// Tried counts the failures, and Failures has those that stop a service, worst first.
 	Tried    int       `json:"tried"`
 	Failures []Failure `json:"failures"`
 }
@@ -38,6 +41,7 @@ type simulator struct {
 	// routed says which services have a route now, and severing lists for each the failures that disconnect it, in order.
 	routed   []bool
 	severing [][]int
+	waiting  []string
 
 	mu sync.Mutex // Guards what the failures lose.
 }
@@ -55,7 +59,8 @@ func Simulate(ctx context.Context, p *plan.Plan, cabling *Cabling, now time.Time
 		}
 	}
 	s.sever()
-	if s.constrain(ctx); ctx.Err() != nil {
+	s.constrain(ctx)
+	if s.crowd(ctx); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	return s.result(), nil
@@ -68,9 +73,9 @@ func (s *simulator) sever() {
 		whole.join(ends)
 	}
 	s.routed, s.severing = make([]bool, len(s.services)), make([][]int, len(s.services))
-	via, ending := make([]roleSet, len(s.services)), make([][]int, s.Plan.NumSwitches())
+	via, ending := make([]netfile.RoleSet, len(s.services)), make([][]int, s.Plan.NumSwitches())
 	for i, service := range s.services {
-		via[i] = rolesOf(lawful.Policy(s.Plan, &service).List()...)
+		via[i] = netfile.SetOf(lawful.Policy(s.Plan, &service).List()...)
 		if whole.connects(pair{service.From, service.To}, via[i]) && !s.Plan.Switch(service.From).Revoked && lawful.TermsOf(s.Plan, service).Ends() == lawful.None {
 			s.routed[i], ending[service.From], ending[service.To] = true, append(ending[service.From], i), append(ending[service.To], i)
 		}
@@ -113,15 +118,13 @@ func (s *simulator) suspects(whole, left *pieces, f *Failure) []ident.Switch {
 // constrain judges the services that have constraints, on all cores.
 func (s *simulator) constrain(ctx context.Context) {
 	var groups [][]int
-	halves := map[string]int{}
-	for i, service := range s.services {
-		if service.Constraints == "" || !s.routed[i] {
-			continue
-		}
-		if group, met := halves[partnerOf(service)]; met && partnerOf(s.services[groups[group][0]]) == service.Name {
-			groups[group] = append(groups[group], i)
-		} else {
-			halves[service.Name], groups = len(groups), append(groups, []int{i})
+	for i, partner := range partnersOf(s.services) {
+		switch {
+		case s.services[i].Constraints == "" || !s.routed[i]:
+		case partner == alone || !s.routed[partner]:
+			groups = append(groups, []int{i})
+		case i < partner:
+			groups = append(groups, []int{i, partner})
 		}
 	}
 	if len(groups) == 0 {
@@ -270,7 +273,7 @@ func (s *simulator) note(failure int, group []int, were, are []lawful.Way) {
 }
 
 func (s *simulator) result() *Simulation {
-	r := &Simulation{Services: len(s.services), Unrouted: []string{}, Deaf: []string{}, Tried: len(s.failures), Failures: []Failure{}}
+	r := &Simulation{Services: len(s.services), Unrouted: []string{}, Waiting: s.waiting, Deaf: []string{}, Tried: len(s.failures), Failures: []Failure{}}
 	for i, service := range s.services {
 		if !s.routed[i] {
 			r.Unrouted = append(r.Unrouted, service.Name)
@@ -286,16 +289,16 @@ func (s *simulator) result() *Simulation {
 		}
 	}
 	for _, f := range s.failures {
-		if len(f.Lost) > 0 {
+		if len(f.Lost)+len(f.NoRoom) > 0 {
 			slices.Sort(f.Lost)
 			slices.Sort(f.Unpaired)
-			r.Failures = append(r.Failures, Failure{Kind: f.Kind, Name: f.name(s.Plan), Lost: f.Lost, Unpaired: f.Unpaired})
+			r.Failures = append(r.Failures, Failure{Kind: f.Kind, Name: f.name(s.Plan), Lost: append([]string{}, f.Lost...), Unpaired: f.Unpaired, Shortage: f.Shortage})
 		}
 	}
 	slices.Sort(r.Unrouted)
 	slices.Sort(r.Deaf)
 	slices.SortFunc(r.Failures, func(a, b Failure) int {
-		return cmp.Or(cmp.Compare(len(b.Lost), len(a.Lost)), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(len(b.Lost)+len(b.NoRoom), len(a.Lost)+len(a.NoRoom)), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Name, b.Name))
 	})
 	return r
 }

@@ -9,10 +9,13 @@ import (
 // Lane is one direction of a link. Lanes number twice the links.
 type Lane uint32
 
-// Lane returns the one that leaves a switch by a link.
-func (f *Fabric) Lane(from ident.Switch, link uint32) Lane {
-	return Lane(2*link) + Lane(side(from, f.plan.Across(link, from)))
+// LaneOf returns the one that leaves a switch by a link.
+func LaneOf(p *plan.Plan, from ident.Switch, link uint32) Lane {
+	return Lane(2*link) + Lane(side(from, p.Across(link, from)))
 }
+
+// Lane is LaneOf in the fabric's plan.
+func (f *Fabric) Lane(from ident.Switch, link uint32) Lane { return LaneOf(f.plan, from, link) }
 
 // Link returns the lane's.
 func (l Lane) Link() uint32 { return uint32(l / 2) }
@@ -20,9 +23,12 @@ func (l Lane) Link() uint32 { return uint32(l / 2) }
 // Reverse returns the link's other lane.
 func (l Lane) Reverse() Lane { return l ^ 1 }
 
-// Start returns the switch that a lane leaves, and its wire there.
-func (f *Fabric) Start(l Lane) (ident.Switch, plan.Wire) {
-	link := f.plan.Link(l.Link())
+// Start is Lane.Start in the fabric's plan.
+func (f *Fabric) Start(l Lane) (ident.Switch, plan.Wire) { return l.Start(f.plan) }
+
+// Start returns the switch that the lane leaves, and its wire there.
+func (l Lane) Start(p *plan.Plan) (ident.Switch, plan.Wire) {
+	link := p.Link(l.Link())
 	from := [...]ident.Switch{link.A, link.B}[l%2]
 	return from, link.From(from)
 }
