@@ -87,6 +87,7 @@ func (c *controller) turn() (time.Time, error) {
 	if err := c.carryOut(now, &c.effects); err != nil {
 		return now, err
 	}
+	c.probe(began)
 	c.metrics.turn.Observe(time.Since(began).Seconds())
 	sleep := maxSleep
 	if !c.effects.Wake.IsZero() {

@@ -179,6 +179,7 @@ func (r *Replica) finalize(blocks []*node) {
 			c.Switches = n.State.switches
 		}
 		r.publish(c)
+		ProbeFinal.Add(int64(len(n.Block.Entries)))
 		derive.Retire(n.State.parcels)
 	}
 	r.reached()

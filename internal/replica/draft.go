@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/consensus"
 	"github.com/cairn-sdn/cairn/internal/replica/derive"
@@ -61,8 +62,13 @@ func (r *Replica) build(d *draft, parcels []*derive.Parcel) bool {
 		before = c.drafts[len(c.drafts)-1].result
 	}
 	d.result = sync.OnceValue(func() content {
+		b := before()
+		began := time.Now()
 		d.check.Run()
-		return d.applyTo(before(), parcels)
+		made := d.applyTo(b, parcels)
+		ProbeMaking.Add(int64(time.Since(began)))
+		ProbeMade.Add(int64(len(made.Entries)))
+		return made
 	})
 	if c.drafts = append(c.drafts, d); len(parcels) == 0 && len(c.drafts) == 1 {
 		r.finishDrafts(d)

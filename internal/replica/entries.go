@@ -66,6 +66,7 @@ func (r *Replica) fillLane() {
 		}
 		p := derive.Own(r.signBatch(entries), entries)
 		r.countLoad(p)
+		ProbeOffered.Add(int64(len(entries)))
 		r.lanes.Offer(r.awake, p.Batch, length, p)
 	}
 	for {

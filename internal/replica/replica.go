@@ -174,6 +174,7 @@ func (r *Replica) Flush(now time.Time) Effects {
 	if !r.out.Wake.After(now) {
 		r.out.Wake = time.Time{} // This is the call that the events asked for.
 	}
+	Probed.Store(r)
 	r.drain()
 	r.followEpoch()
 	if r.beatDue() {

@@ -48,6 +48,9 @@ func (s *shard) receive(a *account, path Path, m *pb.SwitchMessage, relayed *pb.
 	if err := check(m); err != nil {
 		return err
 	}
+	if probeMessages.Add(1); m.Probe != nil {
+		probeProbes.Add(1)
+	}
 	s.note(a, path, m)
 	before := m.Order[:max(slices.Index(m.Order, uint32(s.core.self)), 0)]
 	if err := s.takeReports(a, path, m, before); err != nil {

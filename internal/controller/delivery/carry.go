@@ -46,6 +46,9 @@ type awaited struct {
 func (s *shard) takeReports(a *account, path Path, m *pb.SwitchMessage, before []uint32) error {
 	for _, raw := range m.Reports {
 		sw, at := peek(raw)
+		if probeReports.Add(1); m.Late {
+			probeLate.Add(1)
+		}
 		switch {
 		case at.Boot != 0 && sw != a.sw && (at.Boot < evidence.FirstBoot(s.lineage.Roster().LastRecovery) || m.Epoch > s.plan.Roster().Epoch):
 			// A recovery that only one of the two knows of may have changed the switch's number.
@@ -55,6 +58,7 @@ func (s *shard) takeReports(a *account, path Path, m *pb.SwitchMessage, before [
 			return fmt.Errorf("the report is of switch %d, not of its sender", sw)
 		case at.Compare(s.saved(sw)) <= 0:
 			s.giveReceipt(a, path)
+			probeSaved.Add(1)
 		default:
 			a.patient = m.Patient
 			s.take(a, path, report{raw, at}, before, m.Late)
@@ -110,6 +114,9 @@ func (s *shard) carry(a *account, path Path, r report, c class) bool {
 		return false
 	}
 	s.charge(a, e.Work())
+	if probeCarried.Add(1); c == spare {
+		probeSpare.Add(1)
+	}
 	s.out.Submit = append(s.out.Submit, e)
 	if w := s.await(a, path, r); w.raw != nil {
 		w.raw, w.since, w.size, w.class, w.copied = nil, s.now, len(r.raw), c, c == spare || s.shows(a.sw, r.at)

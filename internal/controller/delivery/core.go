@@ -90,6 +90,7 @@ type Core struct {
 // New returns a Core that knows no switch.
 func New(config Config) *Core {
 	c := &Core{self: config.Self, key: config.Key, secret: config.Secret, shards: make([]shard, max(config.Shards, 1))}
+	defer Probed.Store(c)
 	c.earlier.Store(new(trail))
 	c.state.Store(&state{plan: config.Plan, lineage: config.Lineage})
 	for i := range c.shards {
