@@ -57,6 +57,8 @@ type member struct {
 	last     Status
 	offences []Offence
 	refusals []Refusal
+	// checkpoint is the last that it has asked for.
+	checkpoint *durable.State
 	// inLoop is the real time that it has spent in Step and Flush.
 	inLoop time.Duration
 }
@@ -153,6 +155,7 @@ func (c *cluster) flush(m *member) {
 	m.inLoop += time.Since(began)
 	c.narrate(m, &e)
 	m.last, m.offences, m.refusals = e.Status, append(m.offences, e.Offences...), append(m.refusals, e.Refusals...)
+	m.checkpoint = cmp.Or(e.Checkpoint, m.checkpoint)
 	for _, envelope := range e.Send {
 		c.send(m.id, envelope)
 	}

@@ -104,7 +104,7 @@ func (r *Replica) persist() {
 		m := r.core.Memory()
 		r.out.Checkpoint = &durable.State{
 			Head: r.head, Lineage: r.lineage, Memory: r.memory(),
-			TermEnd: m.TermEnd, Lock: m.Lock, Prepared: m.Prepared, Blocks: m.Blocks,
+			TermEnd: m.TermEnd, Lock: m.Lock, Prepared: m.Prepared, Blocks: m.Blocks, Awaited: d.unsaved,
 		}
 	}
 }

@@ -188,6 +188,26 @@ func TestACheckpointWaitsForTheFirstCatchUpButNotForEver(t *testing.T) {
 	}
 }
 
+func TestOnlyTheCheckpointOfAFetchedViewIsAwaited(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 2)
+	m := c.reboot(80)
+	c.intercept = func(_, _ ident.Member, message *pb.PeerMessage) *pb.PeerMessage {
+		if reply := message.GetCatchupReply(); reply.GetRun() != nil {
+			reply.Kind = &pb.CatchupReply_Lack{Lack: pb.CatchupLack_CATCHUP_LACK_GONE}
+		}
+		return message
+	}
+	c.start(m.id)
+	if c.await("a checkpoint", func() bool { return m.checkpoint != nil }); !m.checkpoint.Awaited || m.last.Phase == Voting {
+		t.Fatalf("it is %s, and its checkpoint is awaited: %t", m.last.Phase, m.checkpoint.Awaited)
+	}
+	c.step(m, Checkpointed{}, CheckpointDue{})
+	if c.await("its vote", func() bool { return m.last.Phase == Voting }); m.checkpoint.Awaited {
+		t.Error("the next checkpoint is awaited too")
+	}
+}
+
 func TestAnEmptyDiskFetchesAViewWhileItsFolderOpens(t *testing.T) {
 	t.Parallel()
 	for _, opens := range []time.Duration{2 * ms, 8 * ms, 3 * time.Second} { // Nothing has come, a piece is on its way, and all is there.

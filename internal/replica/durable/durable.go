@@ -82,6 +82,8 @@ type State struct {
 	Prepared *pb.Vote
 	// Blocks are those stored above Head, forks and unattached ones included, by height.
 	Blocks []*pb.Block
+	// Awaited marks a checkpoint that the controller cannot vote without. It is not stored.
+	Awaited bool
 }
 
 // Records restates everything but Head and Lineage.

@@ -143,7 +143,11 @@ func TestEveryAlteredByteOfASeriesIsDamage(t *testing.T) {
 
 func TestOnlyAControllerThatCannotVoteWritesWithoutPauses(t *testing.T) {
 	snap := history(1000, 1)[0]
-	for _, snap.Memory.Lost = range []string{"", "the data folder was empty"} {
+	for _, c := range []struct {
+		lost            string
+		awaited, gently bool
+	}{{gently: true}, {lost: "the data folder was empty"}, {awaited: true}} {
+		snap.Memory.Lost, snap.Awaited = c.lost, c.awaited
 		disk, syncs := memfs.New(), int64(0)
 		disk.SetFault(func(op memfs.Op, name string) error {
 			if op == memfs.OpSync && name == path+".a" {
@@ -153,10 +157,10 @@ func TestOnlyAControllerThatCannotVoteWritesWithoutPauses(t *testing.T) {
 		})
 		series := NewSeries(disk, path)
 		must.Pass(t, series.Save(snap))
-		want := map[bool]int64{true: series.saved.end/int64(vfs.Gently) + 1, false: 1}[snap.Memory.Lost == ""]
+		want := map[bool]int64{true: series.saved.end/int64(vfs.Gently) + 1, false: 1}[c.gently]
 		disk.Crash(1)
 		if _, err := Load(disk, path); err != nil || syncs != want || series.saved.end < 2*int64(vfs.Gently) {
-			t.Errorf("lost %q: %d bytes took %d syncs, not %d: %v", snap.Memory.Lost, series.saved.end, syncs, want, err)
+			t.Errorf("%+v: %d bytes took %d syncs, not %d: %v", c, series.saved.end, syncs, want, err)
 		}
 	}
 }

@@ -98,10 +98,10 @@ func (s *Snapshot) Save(disk vfs.FS, path string) error {
 	return s.pace().WriteFile(disk, path, s.Write)
 }
 
-// pace hurries the snapshot of a controller that has lost its memory. It cannot vote until that is saved,
-// so no vote waits for its log.
+// pace hurries the snapshot of a controller that has fetched a view, or lost its memory. It cannot vote until
+// that is saved, so no vote waits for its log.
 func (s *Snapshot) pace() vfs.Pace {
-	if s.Memory.GetLost() != "" {
+	if s.Awaited || s.Memory.GetLost() != "" {
 		return vfs.Quickly
 	}
 	return vfs.Gently
