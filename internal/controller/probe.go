@@ -3,6 +3,7 @@ package controller
 import (
 	"os"
 	rt "runtime/metrics"
+	"runtime/trace"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,11 @@ var (
 func (c *controller) probe(began time.Time) {
 	if probeTurns += time.Since(began); time.Since(probedAt) < 250*time.Millisecond {
 		return
+	}
+	if dir := os.Getenv("PROBE_TRACE"); probedAt.IsZero() && dir != "" && c.opened.Height > 0 {
+		if f, err := os.Create(dir + "/" + c.config.Name + ".trace"); err == nil && trace.Start(f) == nil {
+			time.AfterFunc(6*time.Second, func() { trace.Stop(); _ = f.Close() })
+		}
 	}
 	probedAt = time.Now()
 	state, turns, submitted := replica.Probed.Load().Probe(), probeTurns.Milliseconds(), len(c.submitted)
