@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/process/latch"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -95,7 +96,7 @@ func New(config Config) *Core {
 	c.state.Store(&state{plan: config.Plan, lineage: config.Lineage})
 	for i := range c.shards {
 		s := &c.shards[i]
-		s.core, s.index, s.decisions = c, i, map[ident.Switch]*decision{}
+		s.core, s.index, s.mu, s.decisions = c, i, latch.New(), map[ident.Switch]*decision{}
 	}
 	c.polls.carriers, c.polls.servedAt = map[ident.Switch]elapsed.Allowance{}, map[ident.Switch]time.Time{}
 	return c

@@ -3,10 +3,10 @@ package delivery
 import (
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/process/latch"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
@@ -19,7 +19,7 @@ type shard struct {
 	index int
 	inbox inbox
 
-	mu sync.Mutex
+	mu *latch.Latch
 	// These three are of the call that holds the lock.
 	*state
 	now time.Time
