@@ -12,7 +12,7 @@ import (
 
 // window is how many pieces one peer is asked for at a time: about 2 MiB, which
 // fills 600 Mbit/s over a round trip of 25 ms.
-const window = 8
+const window = 16
 
 // transfer is the state of catching up by pieces.
 type transfer struct {
