@@ -178,6 +178,7 @@ func (s *shard) settle(a *account) {
 	}
 	switch s.recount(a); {
 	case !carried && len(a.leftTo) > 0 && s.isQuiet(a):
+		a.lacksReceipt = true
 		s.remind(a)
 	case carried || asked || s.isQuiet(a):
 		s.giveReceipt(a, a.replyTo).message.Dropped = dropped

@@ -15,11 +15,12 @@ const (
 	leastWaiters, quietPerWaiter, longestQuiet = 1000, time.Millisecond, 12
 	// keptFor is how many promises a receipt stays owed, and a place in line is kept, without a word from the switch.
 	keptFor = longestQuiet + 4
-	// reminderRate is how many of the receipts that were put off are given in a second, and reminderBurst how far ahead of that.
+	// reminderRate is how many reminders are given in a second, and reminderBurst how far ahead of that.
 	reminderRate, reminderBurst = 20_000, 10 * time.Millisecond
 )
 
-// reminders are the receipts that standbys owe to quiet switches. The carriers have most likely given them, so they wait for calm.
+// reminders are what quiet switches are owed: standbys' receipts, and credit in place of none. Most have had a receipt from
+// their carriers, and have nothing more to sign, so these wait for calm.
 type reminders struct {
 	due []*account
 	// strainedAt is when there was last more urgent work.
@@ -32,7 +33,8 @@ type quietness struct {
 	// quietUntil is what the switch was last told by retryAfter, and receipted how far the last receipt from here went.
 	quietUntil time.Time
 	receipted  evidence.Position
-	reminded   bool
+	// reminded says that it has a place among the reminders. That is for a receipt, or because its last answer had no credit.
+	reminded, lacksReceipt, lacksCredit bool
 	// patient is what its last report said.
 	patient bool
 }
@@ -60,7 +62,7 @@ func (s *shard) standIn() {
 		case h.at.Compare(s.saved(h.from.sw)) > 0:
 			s.owe(h.from, h.path, h.report, h.before)
 		case s.isQuiet(h.from) && h.at.Compare(h.from.receipted) > 0:
-			h.from.replyTo = h.path
+			h.from.replyTo, h.from.lacksReceipt = h.path, true
 			s.remind(h.from)
 		}
 	}
@@ -70,6 +72,15 @@ func (s *shard) giveReceipt(a *account, path Path) *Reply {
 	r := s.reply(a, path)
 	r.receipt, a.receipted = true, s.saved(a.sw)
 	return r
+}
+
+// giveCredit returns the credit for an answer. A quiet switch that is told of none may never ask again, so it is owed a reminder.
+func (s *shard) giveCredit(a *account) uint32 {
+	bytes := s.creditOf(a)
+	if a.lacksCredit = bytes == 0 && s.isQuiet(a); a.lacksCredit {
+		s.remind(a)
+	}
+	return bytes
 }
 
 func (s *shard) remind(a *account) {
@@ -92,9 +103,14 @@ func (s *shard) giveReminders() (wait time.Duration) {
 			return reminderBurst / 2
 		}
 		a := r.due[0]
-		if a.reminded = false; s.isQuiet(a) && s.saved(a.sw).Compare(a.receipted) > 0 {
-			r.pace.Spend(s.now, 1, s.part(reminderRate))
+		unreceipted := a.lacksReceipt && s.saved(a.sw).Compare(a.receipted) > 0
+		if a.reminded, a.lacksReceipt = false, false; !s.isQuiet(a) || !unreceipted && !a.lacksCredit {
+			continue
+		}
+		if r.pace.Spend(s.now, 1, s.part(reminderRate)); unreceipted {
 			s.giveReceipt(a, a.replyTo)
+		} else {
+			s.newReply(a, a.path)
 		}
 	}
 	return s.promise()

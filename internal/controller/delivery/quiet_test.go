@@ -41,6 +41,10 @@ func TestAStaleControllerQuietsACrowdAndThenDoesAllThatItsRetriesWould(t *testin
 	o.wantNothing(other)
 	o.run(time.Second)
 	o.wantReceipt(other)
+	if m := o.only(lapses); m.Credit == 0 || m.RetryAfterMs > 0 || len(m.Receipt) > 0 {
+		t.Errorf("a quiet switch that was last told of no credit is sent %v", m)
+	}
+	o.wantNothing(own)
 	o.wantSubmitted(1)
 	o.save(1)
 	o.wantReceipt(lapses)

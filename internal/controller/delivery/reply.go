@@ -111,7 +111,7 @@ func (s *shard) reply(a *account, path Path) *Reply {
 		return s.newReply(a, path)
 	}
 	r := &all[len(all)-1]
-	r.message.Credit = s.creditOf(a)
+	r.message.Credit = s.giveCredit(a)
 	return r
 }
 
@@ -120,7 +120,7 @@ func (s *shard) newReply(a *account, path Path) *Reply {
 	a.quietUntil = s.now.Add(wait)
 	s.out.Replies = append(s.out.Replies, Reply{
 		To: a.sw, Path: path, state: s.state, epoch: a.epoch, greedy: a.work.Ahead(s.now) > greedyAhead,
-		message: &pb.HomeMessage{Credit: s.creditOf(a), RetryAfterMs: uint32(wait.Milliseconds())}, //nolint:gosec // It is a few seconds.
+		message: &pb.HomeMessage{Credit: s.giveCredit(a), RetryAfterMs: uint32(wait.Milliseconds())}, //nolint:gosec // It is a few seconds.
 	})
 	return &s.out.Replies[len(s.out.Replies)-1]
 }
