@@ -77,7 +77,7 @@ func (s *shard) giveReceipt(a *account, path Path) *Reply {
 // giveCredit returns the credit for an answer. A quiet switch that is told of none may never ask again, so it is owed a reminder.
 func (s *shard) giveCredit(a *account) uint32 {
 	bytes := s.creditOf(a)
-	if a.lacksCredit = bytes == 0 && s.isQuiet(a); a.lacksCredit {
+	if a.lacksCredit = s.isQuiet(a); a.lacksCredit {
 		s.remind(a)
 	}
 	return bytes
