@@ -17,7 +17,7 @@ const (
 	expressRoom, leastRoom = 1 << 20, 64 << 10
 	usualReport            = 150
 	// bulkRoom fits in the controller's lane with room to spare, so that tables wait at their switches, and links' reports pass.
-	bulkRoom = 256 << 10
+	bulkRoom = 1 << 20
 	// spareRoom is about 900 reports: all that a carrier drops in a storm, and a small part of a burst.
 	spareRoom = 128 << 10
 )
