@@ -8,10 +8,15 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 )
+
+// walkAhead is how many versions the replay may be ahead of the visits. The two take about as long, and have a core each.
+const walkAhead = 32
 
 var errWalked = errors.New("the walk has reached its end")
 
@@ -28,6 +33,35 @@ type Stop struct {
 // before them, if the archive holds that. Versions that a fast clock dated later are passed over, like a gap.
 // The walk is complete if the archive holds the version right after the last one.
 func (a *Archive) Walk(ctx context.Context, l *cert.Lineage, since, until time.Time, visit func(Stop) error) (complete bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stops := make(chan Stop, walkAhead)
+	var replaying errgroup.Group
+	replaying.Go(func() (err error) {
+		defer close(stops)
+		complete, err = a.replaySpan(ctx, l, since, until, func(s Stop) error {
+			s.View.Costs() // The next version inherits the links only if they are derived by now. Otherwise each visit would derive them anew.
+			select {
+			case stops <- s:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+		return err
+	})
+	var err error
+	for s := range stops {
+		if err = visit(s); err != nil {
+			break
+		}
+	}
+	cancel()
+	err = cmp.Or(err, replaying.Wait())
+	return complete, err
+}
+
+func (a *Archive) replaySpan(ctx context.Context, l *cert.Lineage, since, until time.Time, visit func(Stop) error) (complete bool, _ error) {
 	files, err := a.flushed()
 	if files = slices.DeleteFunc(files, file.isInherited); err != nil || len(files) == 0 {
 		return false, cmp.Or(err, ErrMissing)

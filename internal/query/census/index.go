@@ -140,7 +140,9 @@ func (x *index) stirs(news fabric.News) []stir {
 	}
 	for _, id := range news.Links {
 		if state := x.LinkState(id); state != x.states[id] {
-			x.states[id], x.obstacles = state, nil
+			if x.states[id] = state; x.obstacles != nil && !x.obstacles.Outlasts(id) {
+				x.obstacles = nil
+			}
 			mark(id, forAll)
 		}
 	}

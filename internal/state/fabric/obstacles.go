@@ -1,13 +1,15 @@
 package fabric
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
-// Obstacles says what keeps a service from getting a path at all. It holds until the fabric advances.
+// Obstacles says what keeps a service from getting a path at all. It holds while the plan stays, and it outlasts each link that changes.
 //
 // It joins the switches into a forest: first by the links that take services, then by those that are up and take none, and last by the rest.
 // The link that first joined two switches lies on the way between them that is least in need of repair.
@@ -32,39 +34,60 @@ const never = math.MaxInt
 // Obstacles reads every link.
 func (f *Fabric) Obstacles() *Obstacles {
 	o := &Obstacles{f: f, members: make([]member, len(f.nodes)), waypoints: map[plan.Role][]ident.Switch{}}
+	trees := make(shortcuts, len(f.nodes))
 	for sw := range o.members {
-		o.members[sw] = member{size: 1, joined: never}
+		o.members[sw], trees[sw] = member{size: 1, joined: never}, ident.Switch(sw)
 	}
-	joins := 0
-	for rank := range 3 {
-		for id := range uint32(len(f.links)) {
-			if rank == [...]int{Open: 0, Unknown: 1, Shut: 1, Drained: 2, Barred: 2, Down: 2, Unattended: 2}[f.LinkState(id)] && o.join(id, joins) {
-				joins++
-			}
+	var later [3][]uint32
+	for id := range uint32(len(f.links)) {
+		if rank := o.rank(id); rank > 0 {
+			later[rank] = append(later[rank], id)
+		} else if o.join(trees, id, o.open) {
+			o.open++
 		}
-		if rank == 0 {
-			o.open = joins
+	}
+	joins := o.open
+	for _, id := range slices.Concat(later[:]...) {
+		if o.join(trees, id, joins) {
+			joins++
 		}
 	}
 	return o
 }
 
-func (o *Obstacles) join(id uint32, when int) bool {
+var ranks = [...]int{Open: 0, Unknown: 1, Shut: 1, Drained: 2, Barred: 2, Down: 2, Unattended: 2}
+
+// rank orders the links' turns to join. Within a rank they go by id.
+func (o *Obstacles) rank(id uint32) int { return ranks[o.f.LinkState(id)] }
+
+// Outlasts reports whether the forest is the same after a link has changed its state: others join its ends before its turn.
+func (o *Obstacles) Outlasts(id uint32) bool {
 	l := o.f.plan.Link(id)
-	a, b := o.root(l.A), o.root(l.B)
+	by := o.between(l.A, l.B).by
+	return cmp.Or(cmp.Compare(o.rank(by), o.rank(id)), cmp.Compare(by, id)) < 0
+}
+
+func (o *Obstacles) join(trees shortcuts, id uint32, when int) bool {
+	l := o.f.plan.Link(id)
+	a, b := trees.root(l.A), trees.root(l.B)
+	if a == b {
+		return false
+	}
 	if o.members[a].size > o.members[b].size {
 		a, b = b, a
 	}
-	if a != b {
-		o.members[b].size += o.members[a].size
-		o.members[a] = member{parent: b, joined: when, by: id}
-	}
-	return a != b
+	o.members[b].size += o.members[a].size
+	o.members[a], trees[a] = member{parent: b, joined: when, by: id}, b
+	return true
 }
 
-func (o *Obstacles) root(sw ident.Switch) ident.Switch {
-	for o.members[sw].joined != never {
-		sw = o.members[sw].parent
+// shortcuts leads from each switch towards the root of its tree, in fewer steps than the parents do.
+type shortcuts []ident.Switch
+
+func (s shortcuts) root(sw ident.Switch) ident.Switch {
+	for s[sw] != sw {
+		s[sw] = s[s[sw]]
+		sw = s[sw]
 	}
 	return sw
 }
