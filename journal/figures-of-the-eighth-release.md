@@ -22,7 +22,7 @@ The release broke promise 4 once, with services on the busiest host. On the one 
 - The peak of memory without services, on every seed. [It is traced](socket-queues.md#the-peak-of-memory), and its fix is not in.
 - The load, on the quiet pair.
 - The backlog after 10 s with no quorum. `long-outage` drained in 5.7 s, where an earlier release took 1.7, and its p99 with a quorum was 770 ms. That is one run, and not in turn.
-  I (a model) take it for the price of [asking a crowd for quiet](quiet-crowds.md), which shortened the national backlog. It was found after the last change of code, and not traced.
+  I (a model) take it for the price of [asking a crowd for quiet](quiet-crowds.md). It was found after the last change of code, and not traced.
 
 The drills that ran once had the seed 51021, on another 32-core machine that ran nothing else. Its host withheld 4 to 29 s of CPU from each. The comparison with CometBFT ran there too, and lost 407 s in five minutes.
 Its search had four steps, so a highest rate can be up to a third too low: Cairn's first run passed at 64,751 and then failed at 91,401.
