@@ -80,7 +80,7 @@ func (v *verdict) mayBeDown(link int, step, until moment) bool {
 func isSpare(link int) bool { return link%20 == 19 }
 
 // mayBeShunned says whether the one end that still says "up" was revoked between one of a link's steps and a later time.
-// The other end cannot finish a new cost's handshake with it, and reports the link down.
+// The other end cannot finish a handshake with it, as a new cost or a new boot needs, and reports the link down.
 // An answer says nothing of a link that is neither planned nor up, so then either end may be that one.
 func (v *verdict) mayBeShunned(link int, l LinkV, step, until moment) bool {
 	ends := []string{l.StillUp}
@@ -91,6 +91,22 @@ func (v *verdict) mayBeShunned(link int, l LinkV, step, until moment) bool {
 		revoked, revokes := strings.CutPrefix(c.Edits, "--revoke ")
 		return revokes && slices.Contains(ends, revoked) && c.Began < until && c.Ended > step
 	})
+}
+
+// bootedAnew says whether an end of a link signed the first report of a boot between one of the link's steps and a later time.
+func (v *verdict) bootedAnew(link int, step, until moment) bool {
+	if link >= len(v.Links) {
+		return false
+	}
+	boots := map[int]uint64{}
+	for _, r := range v.Signed {
+		if r.Pos.Boot > boots[r.Switch] && slices.Contains(v.Links[link].Ends[:], r.Switch) {
+			if boots[r.Switch] = r.Pos.Boot; r.At > step && r.At < until {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // mayHaveLapsed says whether an end restarted with a new key after one of a link's steps, and so long before a later time that

@@ -50,7 +50,7 @@ func (v *verdict) facts() {
 			recent := slices.ContainsFunc(steps[first:max(taken, first+1)], shows)
 			if !recent && value == 0 {
 				recent = v.mayBeDown(object, steps[first].At, existed) || v.mayBeErased(object, a) || v.mayHaveLapsed(object, steps[first].At, existed) ||
-					taken > first+1 && v.mayBeShunned(object, a.Links[object], steps[first].At, existed)
+					(taken > first+1 || v.bootedAnew(object, steps[first].At, existed)) && v.mayBeShunned(object, a.Links[object], steps[first].At, existed)
 			}
 			happened := recent || slices.ContainsFunc(steps[:taken], shows)
 			if v.checks[evidence]++; recent && !a.Last {
