@@ -34,6 +34,10 @@ The first two were seen, and the rules replaced. The lead, a model who wrote nei
 | After a crash of all, any three give all that was saved | A switch's receipt too, within 5 s. It failed in seed 41001, where the one switch with that receipt was cut off. The manual exempts just that. | What five disks had, at once. A receipt, once its switch is in reach. |
 | What is saved stays | No link down while its frames pass. It failed a play of the CI's `record/lies`: an agent restarted with a new key and reached no controller, and its neighbour gave the link up after 10 s, as it must. | That case is excused, unless both ends were served meanwhile. |
 
+A third failed `record/lies` in a whole run of the CI. s16 was revoked at 123.9 s, its neighbour s2 restarted at 124.4, and answers then had their link down though its frames passed.
+That is right: a new boot needs a handshake, and a switch gives up a link whose other end is revoked. The link was already unusable. The rule excused this only after a new cost, and now also after a new boot of an end.
+The same record holds under the new rule.
+
 Five more corners were found by reading, and never seen. Two other models have [read these changes](second-reading-of-the-last-changes.md#the-record-check).
 
 - A put that a lossy recovery gave up, and that was saved again with another result, may have had its rules. Its packets are now lawful.

@@ -71,3 +71,21 @@ func TestALinkMayLapseOnlyTenSecondsAfterANewKeyThatAnEndCouldNotLearn(t *testin
 		}
 	}
 }
+
+func TestOnlyANewBootOfALinksEndWithinTheSpanCallsForAHandshake(t *testing.T) {
+	for name, c := range map[string]struct {
+		second Report
+		want   bool
+	}{
+		"a new boot":             {Report{Switch: 1, Pos: Pos{2, 1}, At: 15}, true},
+		"the same boot":          {Report{Switch: 1, Pos: Pos{1, 2}, At: 15}, false},
+		"another switch's":       {Report{Switch: 3, Pos: Pos{2, 1}, At: 15}, false},
+		"a boot before the step": {Report{Switch: 1, Pos: Pos{2, 1}, At: 5}, false},
+		"a boot after the span":  {Report{Switch: 1, Pos: Pos{2, 1}, At: 25}, false},
+	} {
+		v := verdict{Record: &Record{Links: []Cable{{Ends: [2]int{1, 2}}}, Signed: []Report{{Switch: 1, Pos: Pos{1, 1}, At: 1}, c.second}}}
+		if got := v.bootedAnew(0, 10, 20); got != c.want {
+			t.Errorf("%s: %t", name, got)
+		}
+	}
+}
