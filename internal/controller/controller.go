@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	"iter"
 	"log/slog"
 	"net/http"
@@ -154,6 +155,11 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, chores *chor
 		return err
 	}
 	defer func() { err = cmp.Or(err, disk.Close()) }()
+	defer func() {
+		if errors.Is(err, fs.ErrNotExist) { // A part may miss a file before the watch sees that the folder has gone.
+			err = cmp.Or(watched.Verify(), err)
+		}
+	}()
 	mark := c.openWatermark(parts.RuntimeDir, state.Memory.GetHost())
 	defer func() { err = cmp.Or(err, mark.Close()) }()
 	if c.blocks, err = blocklog.Open(&c.disk, conf.DataDir, conf.Lineage.Cluster(), conf.KeptBlocks); err != nil {
