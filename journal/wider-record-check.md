@@ -36,7 +36,8 @@ The first two were seen, and the rules replaced. The lead, a model who wrote nei
 
 A third failed `record/lies` in a whole run of the CI. s16 was revoked at 123.9 s, its neighbour s2 restarted at 124.4, and answers then had their link down though its frames passed.
 That is right: a new boot needs a handshake, and a switch gives up a link whose other end is revoked. The link was already unusable. The rule excused this only after a new cost, and now also after a new boot of an end.
-The same record holds under the new rule.
+The same record holds under the new rule. A second reader, a model, agrees that the old rule was wrong, but finds the new one **looser than it need be**: it counts a boot of either end, in any order with the revocation.
+A revoked switch is restarted with its new key, so a link that stayed down after that would be excused until its next change. The rule on the final view still applies. It was not narrowed, since a revoked end's restart may rightly take the link down too.
 
 Five more corners were found by reading, and never seen. Two other models have [read these changes](second-reading-of-the-last-changes.md#the-record-check).
 
