@@ -1,5 +1,5 @@
 /*
- * A switch's receipt. It is given as soon as the commit votes for a block exist, so its certificate may be on no disk. No voter here
+ * A liar's receipt. It is given as soon as the commit votes for a block exist, so its certificate may be on no disk. No voter here
  * ever stores one. The power of all may fail at any moment, and each honest voter then has only what it had synced.
  *
  * Whatever was certified stays on the chain. A controller that finds itself fresh has all of it: it has applied a certificate

@@ -13,19 +13,10 @@ const maxBacklog = 512
 // backlog holds the commits that are not yet backed, oldest first.
 type backlog []waiting
 
-// audience is who is given a version.
-type audience int
-
-const (
-	readers audience = iota
-	switches
-)
-
 type waiting struct {
 	Commit
 	finalAt time.Time
-	// given is by audience.
-	given [2]bool
+	shown   bool
 	// confirmed is the last that was known while this was the head.
 	confirmed confirmation
 }
@@ -70,19 +61,25 @@ func (b *backlog) confirm(head, old confirmation, limit durable.Place) confirmat
 	return old
 }
 
-// give returns the commits up to a place that it has not returned for that audience before.
-func (b *backlog) give(to audience, limit durable.Place) (commits []Commit) {
+// show returns the commits up to a place that it has not returned before.
+func (b *backlog) show(limit durable.Place) (commits []Commit) {
 	due := b.through(limit)
 	for i := range due {
-		if w := &due[i]; !w.given[to] {
-			commits, w.given[to] = append(commits, w.Commit), true
+		if w := &due[i]; !w.shown {
+			commits, w.shown = append(commits, w.Commit), true
 		}
 	}
 	return commits
 }
 
-// drop removes the commits up to a place.
-func (b *backlog) drop(limit durable.Place) { *b = slices.Delete(*b, 0, len(b.through(limit))) }
+// take removes the commits up to a place.
+func (b *backlog) take(limit durable.Place) (commits []Commit) {
+	for _, w := range b.through(limit) {
+		commits = append(commits, w.Commit)
+	}
+	*b = slices.Delete(*b, 0, len(commits))
+	return commits
+}
 
 // skip keeps only the last of the commits up to a place.
 func (b *backlog) skip(limit durable.Place) {

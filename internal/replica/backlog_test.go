@@ -27,8 +27,7 @@ func TestABacklogBehindSlowDisks(t *testing.T) {
 			b.add(time.Time{}, c)
 			limit := durable.Place{Height: height - min(height, lag)}
 			known = b.confirm(confirmation{at: time.Unix(int64(height), 0)}, known, limit)
-			shown, backed := b.give(readers, limit), b.give(switches, limit)
-			b.drop(limit)
+			shown, backed := b.show(limit), b.take(limit)
 			for _, c := range backed {
 				if at := c.Head.Header.Height; at > limit.Height || at != given+1 && !c.CaughtUp {
 					t.Fatalf("lag %d: version %d follows %d, with %d on disk", lag, at, given, limit.Height)

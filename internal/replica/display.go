@@ -16,13 +16,10 @@ const startPatience = time.Second
 //
 // A certificate may be known to one controller alone, and fewer than a quorum cannot make it again. So each
 // controller syncs its head, and tells the others. A version is backed once this controller's disk has it, and
-// a quorum's do. Only then is it shown, and only a backed version makes the controller fresh.
-//
-// A switch needs less. The signers synced the block and its lock before they voted, so every later quorum and every lossless
-// recovery keeps it (spec/receipt.pml), and the switch keeps the certificate. So a fresh controller gives receipts at once.
+// a quorum's do. Only then is it shown or receipted, and only a backed version makes the controller fresh.
 //
 // The others' word may never come, and a stale reader is owed the best there is. So a stale controller shows
-// all that its own disk has, though it gives receipts only for what is backed. It is fresh again only once all of that is backed.
+// all that its own disk has, though it gives no receipt for it. It is fresh again only once all of that is backed.
 //
 // That disk may be an old copy. So a start shows nothing until it is fresh, or has stopped getting nearer to that.
 type display struct {
@@ -126,8 +123,7 @@ func (d *display) show() {
 	d.followDisk()
 	s, backed := &d.status, d.backedPlace()
 	returning := d.meetings.returning()
-	withholds := d.halted() || returning
-	if withholds {
+	if d.halted() || returning {
 		backed = durable.Place{}
 	}
 	if !returning {
@@ -138,17 +134,12 @@ func (d *display) show() {
 		return
 	}
 	if d.core.Voting() && d.now.Before(d.confirmed.until) {
-		d.out.Shown = d.backlog.give(readers, backed)
+		d.out.Shown = d.backlog.show(backed)
 		d.wakeAt(d.confirmed.until)
-	} else if d.out.Shown = d.backlog.give(readers, d.stored); d.out.Shown != nil {
+	} else if d.out.Shown = d.backlog.show(d.stored); d.out.Shown != nil {
 		d.unbacked = d.out.Shown[len(d.out.Shown)-1].Head.Place()
 	}
-	saved := backed
-	if !withholds && d.now.Before(s.FreshUntil) {
-		saved = d.head.Place()
-	}
-	d.out.Saved = d.backlog.give(switches, saved)
-	d.backlog.drop(backed)
+	d.out.Saved = d.backlog.take(backed)
 }
 
 func (d *display) startHasStalled() bool {

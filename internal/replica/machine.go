@@ -126,8 +126,8 @@ type Effects struct {
 	Jobs       []Job
 	// Commits are the versions that became final, oldest first.
 	Commits []Commit
-	// Shown are the commits that readers may now be given, and Saved those that switches may, which is most often sooner.
-	// Each list ends in a certificate. Where one leaves commits out, the next is CaughtUp and has no blocks.
+	// Shown are the commits that readers may now be given, and Saved those that switches may, since a quorum has them on
+	// disk. Each list ends in a certificate. Where one leaves commits out, the next is CaughtUp and has no blocks.
 	Shown, Saved []Commit
 	Refusals     []Refusal
 	Offences     []Offence

@@ -36,8 +36,6 @@ type Remnant struct {
 	Back    []string
 	Version uint64
 	Err     string
-	// Receipt is the newest version whose certificate a switch in their reach has, and Later the version that they then came to give.
-	Receipt, Later uint64
 }
 
 // fill moves a server's folder to a disk of its own, unless it is there, and leaves that no room.
@@ -206,27 +204,11 @@ func (n *nemesis) remnant(victims []*seat, hold time.Duration) {
 	defer stranger.Close()
 	q := stranger.ask(context.Background(), n.Rand, &Read{Kind: "network"})
 	r.Version, r.Err = q.Version, q.Err
-	for r.Later, r.Receipt = q.Version, newestInReach(back); r.Later < r.Receipt && now() < r.Crashed+*patience; r.Receipt = newestInReach(back) {
-		time.Sleep(200 * time.Millisecond)
-		r.Later = stranger.ask(context.Background(), n.Rand, &Read{Kind: "link"}).Version
-	}
 	add(&rec.Remnants, r)
 	add(&rec.Outages, Span{r.Crashed, now()})
 	for _, s := range rest {
 		s.start()
 	}
-}
-
-// newestInReach returns the newest version that a running agent has a receipt for, of those that are not cut off from these controllers.
-func newestInReach(of []*seat) (version uint64) {
-	mu.Lock()
-	defer mu.Unlock()
-	for _, d := range devices {
-		if !slices.ContainsFunc(of, func(s *seat) bool { return isCut(d.ip(), s.ip) || isCut(s.ip, d.ip()) }) {
-			version = max(version, d.newest)
-		}
-	}
-	return version
 }
 
 // inspect wants no damage named but that of the files which were spoiled. Kept blocks stay damaged until someone deletes them.
@@ -260,8 +242,7 @@ func (v *verdict) disks() {
 		}
 	}
 	for _, r := range v.Remnants {
-		due := v.stored.by(r.Crashed + time.Second)
-		v.expect("P35 P51 after a crash of all, any three give all that was shown", r.Err == "" && r.Version >= due, "%+v lacks version %d", r, due)
-		v.expect("P35 P45 after a crash of all, a switch brings back the version of its receipt", r.Later >= r.Receipt, "%+v", r)
+		due := v.confirmed.by(r.Crashed + time.Second)
+		v.expect("P35 P51 after a crash of all, any three give all that was saved", r.Err == "" && r.Version >= due, "%+v lacks version %d", r, due)
 	}
 }

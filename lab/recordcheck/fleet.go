@@ -33,8 +33,6 @@ type device struct {
 	pending map[int]bool
 	last    string
 	robbed  atomic.Bool
-	// newest is the version of the running agent's newest receipt.
-	newest uint64
 }
 
 var (
@@ -129,7 +127,7 @@ func (d *device) halt(wipe bool) {
 	d.stop()
 	mu.Lock()
 	defer mu.Unlock()
-	d.agent, d.stop, d.newest = nil, nil, 0
+	d.agent, d.stop = nil, nil
 	for i := range d.pending {
 		rec.Updates[i].Forgotten = true
 	}
@@ -259,7 +257,6 @@ func (d *device) Saved(r agent.Receipt) {
 	mu.Lock()
 	defer mu.Unlock()
 	rec.Receipts = append(rec.Receipts, Report{d.id, Pos{r.Position.Boot, r.Position.Seq}, now(), r.Version, r.Root})
-	d.newest = max(d.newest, r.Version)
 	if !certSeen[string(r.Certificate)] {
 		certSeen[string(r.Certificate)], rec.Certs = true, append(rec.Certs, r.Certificate)
 		if onReceipt != nil {

@@ -19,8 +19,7 @@ type verdict struct {
 	breaches map[string][]string
 	answers  []*Read
 	// held says when anyone first had each version, and confirmed when one had it in a receipt or a fresh answer.
-	// stored leaves out the switches' receipts, which do not wait for the disks.
-	held, confirmed, stored ladder[moment, uint64]
+	held, confirmed ladder[moment, uint64]
 	// lost has the spans of versions that orders gave up.
 	lost  [][2]uint64
 	roots map[uint64][32]byte
@@ -66,18 +65,17 @@ func judge(r *Record) *verdict {
 		v.confirmed.add(r.At, r.Version)
 	}
 	for _, w := range r.Writes {
-		v.stored.add(w.Ended, w.Version)
+		v.confirmed.add(w.Ended, w.Version)
 	}
 	for _, c := range r.Changes {
 		v.held.add(c.Ended, c.Version)
 	}
 	for _, a := range v.answers {
 		if v.held.add(a.Ended, a.Version); v.vouched(a) {
-			v.stored.add(a.Ended, a.Version)
+			v.confirmed.add(a.Ended, a.Version)
 		}
 	}
-	v.confirmed = append(v.confirmed, v.stored.sorted()...).sorted()
-	v.held = append(v.held, v.confirmed...).sorted()
+	v.held, v.confirmed = append(v.held, v.confirmed...).sorted(), v.confirmed.sorted()
 	v.certificates()
 	v.agreement()
 	v.facts()

@@ -272,7 +272,6 @@ func defects() []defect {
 			}
 		}},
 		{"P35 P51", func(r *Record) { r.Remnants[0].Version -= 20 }},
-		{"P35 P45", func(r *Record) { r.Remnants[0].Later = r.Remnants[0].Receipt - 1 }},
 		{"P3 P34 after", func(r *Record) {
 			p := &r.PowerCuts[slices.IndexFunc(r.PowerCuts, func(p PowerCut) bool { return !p.Recovered })]
 			p.First = p.Receipt - 1

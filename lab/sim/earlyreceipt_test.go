@@ -106,8 +106,8 @@ func TestAnEarlyReceiptBringsItsVersionBackToThreeControllers(t *testing.T) {
 	}
 }
 
-// One honest home has had the certificate, and is lost for good with three of the other four signers. Of the three that survive,
-// two know nothing of the block.
+// One home has had the certificate, which a liar would give as a receipt. It is lost for good with three of the other four signers.
+// Of the three that survive, two know nothing of the block.
 func TestARecoveryFromThreeKeepsAReportWhoseCertificateIsOnNoDisk(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
@@ -121,9 +121,9 @@ func TestARecoveryFromThreeKeepsAReportWhoseCertificateIsOnNoDisk(t *testing.T) 
 		s.Network.Isolate(ignorant...)
 		s.Network.Impose(Rule{Kinds: Commits | Certificates | Transfers, To: others, For: time.Hour})
 		sw.Report()
-		s.await("the home gives the receipt", promise, func() bool { return sw.Pending() == 0 })
 		holds := func(n *Node) bool { return n.Head.View.Position(sw.ID).Compare(sw.signed) >= 0 }
-		if !holds(home) || sw.Saved != sw.signed || slices.ContainsFunc(others, holds) {
+		s.await("the home has the certificate", promise, func() bool { return holds(home) })
+		if sw.confirm(sw.signed); slices.ContainsFunc(others, holds) {
 			t.Fatalf("seed %d: the home is not alone with the certificate", seed)
 		}
 		each(s.Nodes, (*Node).CutPower)

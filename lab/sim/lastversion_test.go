@@ -59,65 +59,42 @@ func TestAControllerThatReturnsAloneShowsWhatItHadShown(t *testing.T) {
 	}
 }
 
-// Only one controller gets the commit votes, so nobody could tell its readers of that version once it is gone. Its switch has the
-// receipt, so the others must keep the report without that controller and without the switch.
-func TestAVersionThatOneControllerHoldsIsShownStaleAndOutlivesIt(t *testing.T) {
+// Only one controller gets the commit votes, so nobody could tell its readers of that version once it is gone.
+func TestAVersionThatOneControllerHoldsIsShownStaleAndNotReceipted(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 3}).boot()
 	n, sw := s.Switches[0].Homes()[0], s.Switches[0]
-	others := where(s.Nodes, func(o *Node) bool { return o != n })
-	s.Network.Impose(Rule{Kinds: Commits | Certificates | Transfers, To: others, For: time.Hour})
+	s.Network.Impose(Rule{Kinds: Commits | Certificates | Transfers, To: where(s.Nodes, func(o *Node) bool { return o != n }), For: time.Hour})
 	s.Network.Impose(Rule{Kinds: Complaints | Probes, For: time.Hour})
 	s.run(promise / 20)
 	sw.Report()
 	holds := func(head *Node) bool { return head.Shown.View != nil && head.Shown.View.Position(sw.ID) == sw.signed }
 	s.await("it shows the report", promise, func() bool { return holds(n) })
-	if s.run(promise / 10); n.Fresh() || sw.Pending() > 0 {
-		t.Errorf("fresh is %t, and %d reports await a receipt", n.Fresh(), sw.Pending())
+	if s.run(promise / 10); n.Fresh() {
+		t.Error("it is fresh")
 	}
 	n.CutPower()
 	n.Start()
-	if s.run(4 * promise); !holds(n) || slices.ContainsFunc(others, holds) {
-		t.Errorf("after a restart, shown is %t:%s", holds(n), s.Summary())
-	}
-	each(s.Nodes, (*Node).CutPower)
-	s.run(promise)
-	s.Network.Heal()
-	each(others, (*Node).Start)
-	s.await("the others are fresh", 4*promise, func() bool { return every(others, (*Node).Fresh) })
-	if !every(others, holds) {
-		t.Error("a fresh controller lacks the report")
-	}
-}
-
-// The votes reach it so late that it is stale by then, and nobody else has the certificate.
-func TestAStaleControllerGivesNoReceiptForWhatItAloneHolds(t *testing.T) {
-	t.Parallel()
-	s := stage(t, Config{Seed: 3}).boot()
-	n, sw := s.Switches[0].Homes()[0], s.Switches[0]
-	s.Network.Impose(Rule{Kinds: Commits | Certificates | Transfers, To: where(s.Nodes, func(o *Node) bool { return o != n }), For: time.Hour})
-	s.Network.Impose(Rule{Kinds: Commits, To: []*Node{n}, By: 2 * promise, For: time.Hour})
-	s.Network.Impose(Rule{Kinds: Complaints, For: time.Hour})
-	s.run(promise / 20)
-	sw.Report()
-	s.await("it shows the report", 4*promise, func() bool { return n.Shown.View.Position(sw.ID) == sw.signed })
-	if s.run(promise); n.Fresh() || sw.Pending() == 0 {
-		t.Errorf("fresh is %t, and %d reports await a receipt", n.Fresh(), sw.Pending())
+	if s.run(4 * promise); !holds(n) || sw.Pending() == 0 {
+		t.Errorf("after a restart, shown is %t, and %d reports await a receipt", holds(n), sw.Pending())
 	}
 	s.Network.Heal()
 	s.await("the receipt comes", 4*promise, s.Saved)
 }
 
-func TestAReceiptWaitsForNoWordOfTheDisksAndAReaderDoes(t *testing.T) {
+func TestAReceiptWaitsForFiveDisks(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 3}).boot()
-	s.Network.Impose(Rule{Kinds: Stores, For: time.Hour})
-	s.save(promise / 5)
-	for _, n := range s.Nodes {
-		if sw := s.Switches[0]; !n.Fresh() || n.Shown.View.Position(sw.ID) == sw.signed {
-			t.Errorf("%v is stale, or shows the report", n)
-		}
+	sw := s.Switches[0]
+	silent := where(s.Nodes, func(n *Node) bool { return !slices.Contains(sw.Homes(), n) })[:3]
+	s.Network.Impose(Rule{Kinds: Stores, From: silent, For: time.Hour})
+	sw.Report()
+	s.run(promise / 2)
+	if certified := every(s.Nodes, func(n *Node) bool { return n.Head.View.Position(sw.ID) == sw.signed }); !certified || sw.Pending() == 0 {
+		t.Errorf("certified is %t, and %d reports await a receipt", certified, sw.Pending())
 	}
+	s.Network.Heal()
+	s.await("the receipt comes", promise, s.Saved)
 }
 
 func TestReceiptsNeedNoWordFromTwoControllers(t *testing.T) {

@@ -149,16 +149,16 @@ func (l *ledger) claim(from ident.Member, s *pb.Stored) {
 	}
 }
 
-// checkBacked checks that a node and enough others to make a quorum have said that its shown version is on their disks.
-func (o *Oracle) checkBacked(n *Node, lineage *cert.Lineage) {
-	l, at, disks := o.ledger(n), n.Shown.Place(), 0
+// checkBacked checks that a node and enough others to make a quorum have said that a version is on their disks.
+func (o *Oracle) checkBacked(n *Node, does string, head *durable.Head, lineage *cert.Lineage) {
+	l, at, disks := o.ledger(n), head.Place(), 0
 	for _, claim := range l.claims {
 		if claim.Compare(at) >= 0 {
 			disks++
 		}
 	}
-	if disks < min(quorumOf(lineage.Roster()), quorumOf(n.Shown.View.Plan().Roster())) || l.claims[n.Signer.ID].Compare(at) < 0 {
-		o.world.Fail("%v passes for fresh at version %d, and knows of only %d disks that have it", n, n.Shown.Header.Version(), disks)
+	if disks < min(quorumOf(lineage.Roster()), quorumOf(head.View.Plan().Roster())) || l.claims[n.Signer.ID].Compare(at) < 0 {
+		o.world.Fail("%v %s at version %d, and knows of only %d disks that have it", n, does, head.Header.Version(), disks)
 	}
 }
 

@@ -127,6 +127,9 @@ func (o *Oracle) observe(n *Node, effects *replica.Effects) {
 		o.hear(n, e, &head.Header)
 	}
 	o.checkFreshness(n, &effects.Status)
+	if last := len(effects.Saved) - 1; last >= 0 {
+		o.checkBacked(n, "gives receipts", &effects.Saved[last].Head, effects.Status.Lineage)
+	}
 	for b := o.ledger(n).batch; effects.DroppedChange && b != nil; b = b.before {
 		b.named = true // Its entries go again in new batches.
 	}
@@ -280,7 +283,7 @@ func (o *Oracle) checkFreshness(n *Node, s *replica.Status) {
 	if s.FreshUntil.After(n.clock()) {
 		promise, _ := n.Shown.View.Plan().Promise()
 		o.showsAllBefore(n, s.FreshUntil.Add(-promise), "passes for fresh")
-		o.checkBacked(n, s.Lineage)
+		o.checkBacked(n, "passes for fresh", &n.Shown, s.Lineage)
 	}
 	if s.Confirmed.After(n.Status.Confirmed) {
 		o.showsAllBefore(n, s.Confirmed, "lets a barrier pass")

@@ -63,7 +63,7 @@ var subtle = []bug{
 	{"no heed of a leader that hangs up", "internal/replica/peers.go", "ps.of(from).Gone = true", "", scenario("TestChangeOfLeaderLosesNoBatchAndMovesNoData")},
 	{"a version shown before its sync", "internal/replica/display.go", " && d.syncing[n].sync <= d.disk.done", "", scenario("TestAControllerThatReturnsAloneShowsWhatItHadShown")},
 	{"a version backed by one disk", "internal/replica/display.go", "claims[len(claims)-d.roster().Quorum()]", "claims[len(claims)-1]", scenario("TestAnyThreeThatReturnFromACrashOfAllShowTheLastSavedVersion")},
-	{"a stale controller that gives early receipts", "internal/replica/display.go", "!withholds && d.now.Before(s.FreshUntil)", "!withholds", scenario("TestAStaleControllerGivesNoReceiptForWhatItAloneHolds")},
+	{"receipts that wait for no disk", "internal/replica/display.go", "d.backlog.take(backed)", "d.backlog.take(d.head.Place())", scenario("TestAReceiptWaitsForFiveDisks")},
 	{"an old disk that answers at once", "internal/replica/display.go", "d.awake-d.gained >= startPatience", "true", scenario("TestAnOldDiskCatchesUpBeforeItAnswers")},
 	{"a leader that may hold time still", "internal/replica/blocktime/blocktime.go", "w.lag > promise/2 || ", "", scenario("TestLeaderThatHoldsTimeBackLosesItsTerm")},
 	{"no more answers after a reboot than a quorum", "internal/replica/restart.go", "roster.N()-roster.Quorum()+roster.F()+1)", "roster.N()-roster.Quorum()+roster.F())", scenario("TestTwoLiarsDoNotVouchForAnOldDisk")},
