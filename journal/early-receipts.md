@@ -33,6 +33,8 @@ In the last row, the report showed 72 to 808 ms of simulated time after the swit
 
 ## Every receipt comes early
 
+**Since undone:** see [one-meaning-of-saved](one-meaning-of-saved.md).
+
 Since a liar can do it and nothing is lost, honest homes now do it too. That takes the last of seven message delays, and the last sync, off a report.
 A controller does so while it is fresh. A stale one still waits for five disks, and a halted or returning one gives nothing, as before.
 
