@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/tools"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 )
 
@@ -91,9 +92,7 @@ func TestAPortWithNoIPv6IsReported(t *testing.T) {
 }
 
 func TestOnlyChainsThatCanStopAPacketAreReported(t *testing.T) {
-	if _, err := exec.LookPath("nft"); err != nil {
-		t.Skip("skipped:", err)
-	}
+	tools.Need(t, "nft")
 	for chain, want := range map[string][]foreign.Trait{
 		"inet t { chain c { type filter hook forward priority 0; policy drop; }; }":              {foreign.Netfilter},
 		"ip6 t { chain c { type filter hook prerouting priority 0; udp dport 7 drop; }; }":       {foreign.Netfilter},
@@ -110,9 +109,7 @@ func TestOnlyChainsThatCanStopAPacketAreReported(t *testing.T) {
 }
 
 func TestAHookCountsForEveryInterfaceWhosePacketsMeetIt(t *testing.T) {
-	if _, err := exec.LookPath("tc"); err != nil {
-		t.Skip("skipped:", err)
-	}
+	tools.Need(t, "tc")
 	for commands, want := range map[string]string{
 		"qdisc add dev e1 root pfifo":    "",
 		"qdisc add dev e1 root htb":      "out of e1",
@@ -153,9 +150,7 @@ func TestAProgramForXDPIsAHook(t *testing.T) {
 }
 
 func TestANewChainIsHeardOf(t *testing.T) {
-	if _, err := exec.LookPath("nft"); err != nil {
-		t.Skip("skipped:", err)
-	}
+	tools.Need(t, "nft")
 	r, ended := newRouter(t), make(chan error)
 	ctx, stop := context.WithCancel(t.Context())
 	var calls atomic.Int64

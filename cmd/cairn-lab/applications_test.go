@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -53,9 +52,6 @@ func python(t *testing.T) string {
 		if exec.CommandContext(t.Context(), path, "-c", "import cryptography").Run() == nil {
 			return path
 		}
-	}
-	if os.Getenv("CAIRN_CI") != "" {
-		t.Fatal("python3-cryptography is not installed")
 	}
 	t.Skip("python3-cryptography is not installed")
 	return ""

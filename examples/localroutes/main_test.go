@@ -23,6 +23,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/lab/kit/tools"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -106,6 +107,7 @@ func (p printed) await(t *testing.T, who string, want map[string]string) {
 }
 
 func TestBothExamplesAgreeWithCairnsCosts(t *testing.T) {
+	tools.Need(t, "python3")
 	rng := rand.New(rand.NewPCG(5, 5))
 	network := ring(rng)
 	cluster := standin.New(t, network)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/tools"
 	"github.com/cairn-sdn/cairn/lab/ovs/census"
 	"github.com/cairn-sdn/cairn/lab/ovs/fleet"
 	"github.com/cairn-sdn/cairn/lab/ovs/netns"
@@ -234,9 +235,7 @@ func (a appliance) forward(rules string) {
 var appliancePorts = map[string]ovs.Use{"to": {Role: ovs.ToAppliance}, "from": {Role: ovs.FromAppliance, Filtered: true}}
 
 func (c *checkpoint) addAppliance(sw string) appliance {
-	if _, err := exec.LookPath("nft"); err != nil {
-		c.t.Skip("skipped: an appliance needs nft, from Debian's nftables")
-	}
+	tools.Need(c.t, "nft")
 	ctx, a := c.t.Context(), appliance{must.Get(netns.New()), c.t}
 	c.t.Cleanup(func() { must.Pass(c.t, a.Close()) })
 	a.run("ip", "link", "add", "name", "wall", "up", "type", "bridge")

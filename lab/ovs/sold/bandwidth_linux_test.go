@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/tools"
 	"github.com/cairn-sdn/cairn/lab/ovs/fleet"
 	"github.com/cairn-sdn/cairn/lab/ovs/netns"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
@@ -21,6 +22,7 @@ import (
 // expectRate has iperf3 send to the host 10.0.0.2, or from it, and checks that what arrives is within a tenth of so many megabits a second.
 func (n *network) expectRate(from, to *netns.Space, megabits float64, flags string) {
 	n.Helper()
+	tools.Need(n, "iperf3", "ss")
 	served := make(chan error, 1)
 	go func() {
 		_, err := to.Run(exec.CommandContext(n.Context(), "iperf3", "--server", "--one-off"))

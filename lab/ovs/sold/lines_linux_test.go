@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/tools"
 	"github.com/cairn-sdn/cairn/lab/ovs/fleet"
 	"github.com/cairn-sdn/cairn/lab/ovs/netns"
 	"github.com/cairn-sdn/cairn/lab/ovs/outside"
@@ -65,6 +66,7 @@ func (n *network) transfer(from *netns.Space, address string, hosts ...*netns.Sp
 // lease has one host get an address from another by DHCP. It changes nothing but a file of leases.
 func (n *network) lease(client, server *netns.Space, address string) {
 	n.Helper()
+	tools.Need(n, "dnsmasq", "dhclient")
 	dir := n.TempDir()
 	daemon := exec.CommandContext(n.Context(), "dnsmasq", "--no-daemon", "--conf-file=/dev/null", "--port=0", "--no-ping", "--interface=eth0",
 		"--dhcp-range="+address+","+address, "--dhcp-leasefile="+filepath.Join(dir, "given"))
