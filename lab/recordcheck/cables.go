@@ -1,10 +1,6 @@
 package main
 
-import (
-	"slices"
-	"strings"
-	"time"
-)
+import "time"
 
 // Mute is a span in which a link had its light, and lost all frames one way.
 type Mute struct {
@@ -71,67 +67,8 @@ func (n *nemesis) oneWay() (mend func()) {
 	}
 }
 
-// mayBeDown says whether a link's frames stopped between one of its steps and a later time.
-func (v *verdict) mayBeDown(link int, step, until moment) bool {
-	return slices.ContainsFunc(v.Gaps[link], func(g Span) bool { return g.Began < until && g.Ended+4*v.KeepAlive > step })
-}
-
 // isSpare says whether a link is one of the few that the plan lacks at times.
 func isSpare(link int) bool { return link%20 == 19 }
-
-// mayBeShunned says whether the one end that still says "up" was revoked between one of a link's steps and a later time.
-// The other end cannot finish a handshake with it, as a new cost or a new boot needs, and reports the link down.
-// An answer says nothing of a link that is neither planned nor up, so then either end may be that one.
-func (v *verdict) mayBeShunned(link int, l LinkV, step, until moment) bool {
-	ends := []string{l.StillUp}
-	if link < len(v.Links) && isSpare(link) && l == (LinkV{}) {
-		ends = []string{sw(v.Links[link].Ends[0]), sw(v.Links[link].Ends[1])}
-	}
-	return slices.ContainsFunc(v.Changes, func(c Change) bool {
-		revoked, revokes := strings.CutPrefix(c.Edits, "--revoke ")
-		return revokes && slices.Contains(ends, revoked) && c.Began < until && c.Ended > step
-	})
-}
-
-// bootedAnew says whether an end of a link signed the first report of a boot between one of the link's steps and a later time.
-func (v *verdict) bootedAnew(link int, step, until moment) bool {
-	if link >= len(v.Links) {
-		return false
-	}
-	boots := map[int]uint64{}
-	for _, r := range v.Signed {
-		if r.Pos.Boot > boots[r.Switch] && slices.Contains(v.Links[link].Ends[:], r.Switch) {
-			if boots[r.Switch] = r.Pos.Boot; r.At > step && r.At < until {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// mayHaveLapsed says whether an end restarted with a new key after one of a link's steps, and so long before a later time that
-// the other end may have stopped waiting. It trusts the new key only after a handshake, for which both need the controllers.
-func (v *verdict) mayHaveLapsed(link int, step, until moment) bool {
-	const grace, restart = 10 * time.Second, time.Second
-	return link < len(v.Links) && slices.ContainsFunc(v.Changes, func(c Change) bool {
-		rekeys := func(end int) bool { return strings.HasSuffix(c.Edits, "/"+sw(end)+".pub") }
-		return c.Outcome == "certified" && step < c.Ended+restart && until > c.Ended+grace && slices.ContainsFunc(v.Links[link].Ends[:], rekeys) &&
-			!v.bothServed(link, Span{c.Ended + restart, c.Ended + grace})
-	})
-}
-
-// bothServed says whether each end of a link got receipts in both halves of a span.
-func (v *verdict) bothServed(link int, during Span) bool {
-	middle := (during.Began + during.Ended) / 2
-	for _, end := range v.Links[link].Ends {
-		for _, half := range []Span{{during.Began, middle}, {middle, during.Ended}} {
-			if !slices.ContainsFunc(v.Receipts, func(r Report) bool { return r.Switch == end && r.At > half.Began && r.At < half.Ended }) {
-				return false
-			}
-		}
-	}
-	return true
-}
 
 // keepAlives allows four keep-alives each way, and then time for a report and a fresh read.
 func (v *verdict) keepAlives() {

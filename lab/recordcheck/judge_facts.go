@@ -23,7 +23,7 @@ func (v *verdict) facts() {
 	}
 	var saved []ladder[uint64, int]
 	var kept []ladder[uint64, string]
-	era := -1
+	era, shakes := -1, newHandshakes(v)
 	for _, a := range v.answers {
 		if v.era(a.Version) != era {
 			era, saved, kept = v.era(a.Version), make([]ladder[uint64, int], len(v.Steps)), make([]ladder[uint64, string], len(v.LinksAt))
@@ -49,8 +49,7 @@ func (v *verdict) facts() {
 			first, taken := saved[object].by(a.Version), sort.Search(len(steps), func(i int) bool { return steps[i].At > existed })
 			recent := slices.ContainsFunc(steps[first:max(taken, first+1)], shows)
 			if !recent && value == 0 {
-				recent = v.mayBeDown(object, steps[first].At, existed) || v.mayBeErased(object, a) || v.mayHaveLapsed(object, steps[first].At, existed) ||
-					(taken > first+1 || v.bootedAnew(object, steps[first].At, existed)) && v.mayBeShunned(object, a.Links[object], steps[first].At, existed)
+				recent = v.mayBeErased(object, a) || shakes.mayBeDown(object, a, Span{steps[first].At, existed}, taken > first+1)
 			}
 			happened := recent || slices.ContainsFunc(steps[:taken], shows)
 			if v.checks[evidence]++; recent && !a.Last {

@@ -30,7 +30,7 @@ var (
 	size     = flag.Int("n", 7, "controllers")
 	switches = flag.Int("switches", 40, "")
 	rate     = flag.Int("rate", 200, "updates a second")
-	length   = flag.Duration("for", 2*time.Minute, "start no episode after this")
+	length   = flag.Duration("for", 2*time.Minute, "start no episode after this, once each of -faults has been played")
 	holdFor  = flag.Duration("hold", 7*time.Second, "the longest time for which faults are left")
 	patience = flag.Duration("patience", time.Minute, "for whatever must happen")
 	think    = flag.Duration("think", 60*time.Millisecond, "between a client's calls")
@@ -82,7 +82,7 @@ func main() {
 	processes.Range(func(p, _ any) bool { p.(*process).end(syscall.SIGKILL); return true })
 	mu.Lock()
 	get(0, gob.NewEncoder(get(os.Create("record.gob"))).Encode(rec))
-	os.Exit(judge(rec).print())
+	os.Exit(judge(rec).reached(asked()).print())
 }
 
 func load(path string) (r *Record) {
@@ -161,9 +161,10 @@ func run() {
 		operating.Go(func() { clerk(opCtx, rng) })
 	}
 	time.Sleep(2 * time.Second)
-	for i, t0 := 0, now(); now() < t0+*length; i++ {
+	list := strings.FieldsFunc(*only, func(r rune) bool { return r == ',' })
+	for i, t0 := 0, now(); i < len(list) || now() < t0+*length; i++ {
 		what := n.draw()
-		if list := strings.Split(*only, ","); *only != "" {
+		if len(list) > 0 {
 			what = list[i%len(list)]
 		}
 		n.play(what)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -118,6 +119,12 @@ func (n *nemesis) play(what string) {
 		if *keepAlive > 0 {
 			mends = append(mends, n.oneWay())
 			time.Sleep(8**keepAlive + 3*time.Second + hold/2)
+			await("a look at the mute links", func() error {
+				if q := n.desk.ask(context.Background(), rand.New(rand.NewPCG(*seed, 0)), &Read{Kind: "network", Linearizable: true}); q.Err != "" {
+					return errors.New(q.Err)
+				}
+				return nil
+			})
 		}
 	case "remnant":
 		n.remnant(victims, hold)
