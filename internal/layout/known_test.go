@@ -44,7 +44,7 @@ func TestTheKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	for name := range known.Cases(t, "../../lab/cases/open.txt") {
+	for name := range must.Get(known.Cases("../../lab/cases/open.txt")) {
 		if _, err := os.Stat("../../lab/cases/" + name + "/run.sh"); err != nil {
 			t.Error(err)
 		}

@@ -6,9 +6,15 @@
 //	0  if the result is right,
 //	1  on the bug,
 //	2  if its set-up failed,
-//	3  if it measured that this machine cannot judge it, for want of speed or of a feature of the kernel.
+//	3  if it cannot be judged: it missed its own timing, or the machine lacks speed or a feature of the kernel,
+//	4  if the result is right, but late.
 //
-// open.txt lists the cases of open bugs, which must still show them. "sometimes" marks one that needs a race or a kind of machine.
+// verdicts.sh has a function for each. The CI fails at once on 1 or 2, and on a crash in a program's log. It plays a case again
+// on 3, and on 4 only if it has measured a stall of the machine itself. So a case checks for lateness last.
+//
+// open.txt lists the cases of open bugs, which must still show them, as "AREA/NAME: SYMPTOM". The symptom is a part of the line that
+// the case prints on that bug. In it * stands for any text, and <=N for a number of at most N. Any other failure fails the CI.
+// "AREA/NAME sometimes: SYMPTOM" is for one that needs a race or a kind of machine.
 //
 // A case has 1.8 cores reserved, of which most use 1.2, and is taken to last 25 s.
 // One that needs much more says so in a line of its script.

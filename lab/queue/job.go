@@ -18,34 +18,24 @@ type kind string
 const (
 	// build is the only kind that reaches the network. It is otherwise as batch.
 	build kind = "build"
-	// batch work does not depend on time. It yields its cores to the kinds below, and is never played again.
+	// batch work does not depend on time. It yields its cores to the kinds below.
 	batch kind = "batch"
 	// hunt is batch work on fresh seeds. What it finds is reported, and fails nothing.
 	hunt kind = "hunt"
-	// test is a Go test program, which may depend on time.
+	// test is a Go test program, which may depend on time. It lists its tests, as with -test.v.
 	test kind = "test"
 	// drill is a run of real processes. Its exit status is 3 if it measured that the machine was too slow to judge.
-	// It has no other excuse.
 	drill kind = "drill"
-	// fixedCase, openCase and rareCase are scripts of lab/cases. The bug of the last shows only sometimes.
-	fixedCase kind = "case"
-	openCase  kind = "open"
-	rareCase  kind = "sometimes"
+	// script is a case of lab/cases.
+	script kind = "case"
 )
 
-var kinds = []kind{build, batch, hunt, test, drill, fixedCase, openCase, rareCase}
+var kinds = []kind{build, batch, hunt, test, drill, script}
 
 func (k kind) timed() bool { return k != build && k != batch && k != hunt }
 
-func (k kind) isCase() bool { return k == fixedCase || k == openCase || k == rareCase }
-
-// plays is how often a job may be played for want of a verdict. An open bug gets one more chance to show.
-func (k kind) plays() int {
-	if k == openCase {
-		return 3
-	}
-	return 2
-}
+// widest is the most cores that a job may need, so that a machine with so many runs every job.
+const widest = 32
 
 type job struct {
 	name, command string
@@ -63,6 +53,12 @@ type job struct {
 	twin int
 }
 
+// base is its name, without the number that tells repetitions apart.
+func (j job) base() string {
+	name, _, _ := strings.Cut(j.name, "~")
+	return name
+}
+
 func (j job) niceness() int {
 	switch {
 	case j.prompt:
@@ -76,7 +72,7 @@ func (j job) niceness() int {
 // limit is when a job is taken to hang.
 func (j job) limit() time.Duration {
 	switch {
-	case j.kind.isCase():
+	case j.kind == script:
 		return max(10*time.Minute, 3*j.length)
 	case j.kind == hunt:
 		return 20 * time.Minute
@@ -112,7 +108,7 @@ func parseJob(line string) (job, error) {
 		number, err := strconv.ParseFloat(text, 64)
 		sane := err == nil && number > 0 && number < 1e6
 		switch {
-		case key == "cores" && sane:
+		case key == "cores" && sane && number <= widest:
 			j.cores = number
 		case key == "seconds" && sane:
 			j.length = time.Duration(number * float64(time.Second))
@@ -123,7 +119,7 @@ func parseJob(line string) (job, error) {
 		case slices.Contains(kinds, kind(word)):
 			j.kind = kind(word)
 		default:
-			return job{}, fmt.Errorf("%s needs %q, which is none of cores=N, seconds=N, prompt, exclusive and %v", j.name, word, kinds)
+			return job{}, fmt.Errorf("%s needs %q, which is none of cores=N up to %d, seconds=N, prompt, exclusive and %v", j.name, word, widest, kinds)
 		}
 	}
 	return j, nil

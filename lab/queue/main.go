@@ -3,7 +3,7 @@
 // Command queue plays a list of jobs on the cores that it is allowed, the longest first. Each job reserves cores, and
 // has namespaces of its own, so it needs root. .ci/run writes the list.
 //
-//	queue [-logs FOLDER] < LIST
+//	queue [-logs FOLDER] [-open FILE] [-excused FILE] < LIST
 //
 // A line of the list is NAME, NEEDS and a command for bash, parted by tabs. See [parseJob] for the needs.
 // The exit status is 1 if a job failed.
@@ -23,9 +23,11 @@ import (
 
 func main() {
 	logs := flag.String("logs", "out/ci", "the folder for each job's log, and for "+tableName)
+	open := flag.String("open", os.DevNull, "the list of the cases of open bugs")
+	excused := flag.String("excused", os.DevNull, "the list of the tests and jobs that may go without a verdict")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	ok, err := run(ctx, *logs)
+	ok, err := run(ctx, *logs, *open, *excused)
 	if stop(); err != nil {
 		fmt.Fprintln(os.Stderr, "queue:", err)
 		os.Exit(2)
@@ -35,7 +37,11 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, logs string) (ok bool, err error) {
+func run(ctx context.Context, logs, open, excused string) (ok bool, err error) {
+	g, err := readGate(open, excused)
+	if err != nil {
+		return false, err
+	}
 	jobs, err := parseJobs(os.Stdin)
 	if err != nil {
 		return false, err
@@ -57,7 +63,7 @@ func run(ctx context.Context, logs string) (ok bool, err error) {
 	}
 	defer table.Close()
 	r := newReport(os.Stdout, table, len(jobs))
-	q := queue{cores: cores, play: stage{logs, stalls}.play, ended: r.add}
+	q := queue{cores: cores, play: stage{logs, stalls}.play, ended: r.add, gate: g}
 	if q.run(ctx, jobs); ctx.Err() != nil {
 		return false, context.Cause(ctx)
 	}

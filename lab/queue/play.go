@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -30,63 +30,48 @@ func (s stage) play(ctx context.Context, j job, cores []int) outcome {
 	o := outcome{log: filepath.Join(s.logs, j.name+strings.Repeat(".again"+strconv.Itoa(j.twin+1), j.played)+".log")}
 	ctx, cancel := context.WithTimeout(ctx, j.limit())
 	defer cancel()
-	var seen findings
 	var err error
 	began := time.Now()
-	o.cpu = metered(func() { o.status, seen, err = execute(ctx, j, cores, o.log) })
-	if err != nil {
-		fmt.Fprintf(os.Stderr, "%s: %v\n", j.name, err)
-		o.status = notStarted
-		return o
+	o.cpu = metered(func() { o.status, err = execute(ctx, j, cores, o.log) })
+	o.wall, o.hung = time.Since(began), errors.Is(ctx.Err(), context.DeadlineExceeded)
+	o.stall = s.stalls.longest(cores, span{began, time.Now()})
+	text, readErr := os.ReadFile(o.log)
+	if err := cmp.Or(err, readErr); err != nil {
+		o.status, text = notStarted, []byte(err.Error())
 	}
-	o.wall, o.grave, o.hung = time.Since(began), seen.grave, errors.Is(ctx.Err(), context.DeadlineExceeded)
-	if o.stall = s.stalls.longest(cores, span{began, time.Now()}); j.kind == test && o.status != right {
-		o.stall = s.stalls.duringEach(cores, seen.failures)
-	}
+	o.findings = scan(string(text))
 	return o
 }
 
-// duringEach returns a length of stall that each of the spans has met.
-func (s *stalls) duringEach(cores []int, spans []span) time.Duration {
-	var met []time.Duration
-	for _, one := range spans {
-		met = append(met, s.longest(cores, one))
-	}
-	if len(met) == 0 {
-		return 0
-	}
-	return slices.Min(met)
-}
-
-// execute runs a job with a folder for temporary files, which it removes. It returns its exit status, and what it printed of note.
-func execute(ctx context.Context, j job, cores []int, logPath string) (int, findings, error) {
+// execute runs a job with a folder for temporary files, which it removes. It returns its exit status.
+func execute(ctx context.Context, j job, cores []int, logPath string) (int, error) {
 	if err := os.MkdirAll(filepath.Dir(logPath), 0o750); err != nil {
-		return 0, findings{}, err
+		return 0, err
 	}
 	log, err := os.Create(logPath)
 	if err != nil {
-		return 0, findings{}, err
+		return 0, err
 	}
 	defer log.Close()
 	temp, err := os.MkdirTemp("", "j")
 	if err != nil {
-		return 0, findings{}, err
+		return 0, err
 	}
 	defer os.RemoveAll(temp)
 	cmd := command(ctx, j, cores)
 	cmd.Env = append(os.Environ(), "TMPDIR="+temp, "CORES="+strconv.Itoa(j.wholeCores()))
-	output, err := cmd.StdoutPipe()
+	// Not the file itself, which a job that writes to /dev/stderr would empty.
+	cmd.Stdout = struct{ io.Writer }{log}
 	cmd.Stderr = cmd.Stdout
 	// Some jobs run a program as another user.
-	if err := errors.Join(err, os.Chmod(temp, os.ModeSticky|0o777)); err != nil {
-		return 0, findings{}, err
+	if err := os.Chmod(temp, os.ModeSticky|0o777); err != nil {
+		return 0, err
 	}
 	if err := cmd.Start(); err != nil {
-		return 0, findings{}, err
+		return 0, err
 	}
-	seen := scan(io.TeeReader(output, log), time.Now)
 	_ = cmd.Wait() // The state tells.
-	return cmd.ProcessState.ExitCode(), seen, nil
+	return cmd.ProcessState.ExitCode(), nil
 }
 
 // command gives the job a namespace of processes, which all end with it, and a network that has only loopback.

@@ -18,6 +18,7 @@ type queue struct {
 	// play runs a job on some of those cores.
 	play  func(ctx context.Context, j job, cores []int) outcome
 	ended func(result)
+	gate  gate
 }
 
 // run plays every job. Those that had no verdict are played again when all others have ended, on cores of their own.
@@ -25,7 +26,7 @@ func (q queue) run(ctx context.Context, jobs []job) {
 	var waiting []job
 	for _, j := range jobs {
 		if j.exclusive && j.wholeCores() > len(q.cores) {
-			q.ended(result{job: j, verdict: notRun, why: fmt.Sprintf("it needs %d cores, and there are %d", j.wholeCores(), len(q.cores))})
+			q.ended(q.gate.unplayed(j, fmt.Sprintf("it needs %d cores, and there are %d", j.wholeCores(), len(q.cores))))
 		} else {
 			waiting = append(waiting, j)
 		}
@@ -64,7 +65,7 @@ func (q queue) pass(ctx context.Context, waiting []job) (again []job) {
 			}
 			j := waiting[i]
 			waiting, running = slices.Delete(waiting, i, i+1), running+1
-			go func() { endings <- ending{judge(j, q.play(ctx, j, q.coresOf(s))), s} }()
+			go func() { endings <- ending{q.gate.judge(j, q.play(ctx, j, q.coresOf(s))), s} }()
 		}
 		if running == 0 {
 			return again

@@ -25,7 +25,7 @@ type played struct {
 }
 
 // simulate plays a list, in which each job takes the time that it states. Its command is the exit status of each play, as digits,
-// with s for a failure beside a stall.
+// with s for lateness beside a stall.
 func simulate(t *testing.T, cores int, list ...string) (plays []played, results []result) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
@@ -43,7 +43,7 @@ func simulate(t *testing.T, cores int, list ...string) (plays []played, results 
 			if status := j.command[j.played+j.twin]; status != 's' {
 				return outcome{status: int(status - '0')}
 			}
-			return outcome{status: buggy, stall: time.Second}
+			return outcome{status: late, stall: time.Second}
 		}
 		q.run(t.Context(), must.Get(parseJobs(strings.NewReader(strings.Join(list, "\n")))))
 	})
@@ -100,12 +100,12 @@ func TestOtherJobsUseTheCoresThatExclusiveOnesLeave(t *testing.T) {
 }
 
 func TestAJobWithNoVerdictIsPlayedOnceMoreOnCoresOfItsOwn(t *testing.T) {
-	plays, results := simulate(t, 8, "mended\tcase\t20", "broken\tcase seconds=5\t22", "buggy\tcase seconds=99\t1", "huge\tcase exclusive cores=9\t0")
+	plays, results := simulate(t, 8, "mended\tcase\t30", "unfit\tcase seconds=5\t333", "buggy\tcase seconds=99\t1", "huge\tcase exclusive cores=9\t0")
 	var got []string
 	for _, r := range results {
 		got = append(got, fmt.Sprintf("%s %s", r.name, r.verdict))
 	}
-	if want := []string{"huge NOT RUN", "broken NO VERDICT", "mended NO VERDICT", "buggy FAILED", "broken FAILED", "mended passed"}; !slices.Equal(got, want) {
+	if want := []string{"huge FAILED", "unfit NO VERDICT", "mended NO VERDICT", "buggy FAILED", "unfit NO VERDICT", "mended passed", "unfit FAILED"}; !slices.Equal(got, want) {
 		t.Errorf("the results are %q", got)
 	}
 	for _, again := range plays[3:] {
@@ -115,7 +115,7 @@ func TestAJobWithNoVerdictIsPlayedOnceMoreOnCoresOfItsOwn(t *testing.T) {
 	}
 }
 
-func TestAFailureBesideAStallMustBeRightInEachOfThreeMorePlays(t *testing.T) {
+func TestLatenessBesideAStallMustBeGoneInEachOfThreeMorePlays(t *testing.T) {
 	for statuses, want := range map[string]bool{"s000": true, "s100": false, "s00s": false, "s020": false} {
 		plays, results := simulate(t, 12, "a\tcase\t"+statuses)
 		r := newReport(io.Discard, io.Discard, 1)
@@ -140,74 +140,29 @@ func TestCrashesRacesAndViolationsAreGrave(t *testing.T) {
 		"updates      9 offered, 9 certified, 1 excused, 0 lost":  false,
 		"BUG: the repair waited 1200 ms":                          false,
 	} {
-		if got := scan(strings.NewReader(line+"\nFAIL\n"), time.Now).grave; (got != "") != want {
+		if got := scan(line + "\nFAIL\n").grave; (got != "") != want {
 			t.Errorf("of %q, %q is grave", line, got)
 		}
 	}
 }
 
-func TestVerdicts(t *testing.T) {
-	stalled := func(status int) outcome { return outcome{status: status, stall: time.Second} }
-	for _, c := range []struct {
-		kind kind
-		outcome
-		first, last verdict
-	}{
-		{fixedCase, stalled(right), passed, passed},
-		{fixedCase, outcome{status: buggy}, failed, failed},
-		{fixedCase, stalled(buggy), noVerdict, failed},
-		{fixedCase, outcome{status: setUpFailed}, noVerdict, failed},
-		{fixedCase, outcome{status: unfitMachine}, noVerdict, notJudged},
-		{fixedCase, outcome{status: -1, hung: true, stall: time.Second}, failed, failed},
-		{openCase, stalled(buggy), known, known},
-		{openCase, outcome{status: right}, noVerdict, failed},
-		{openCase, outcome{status: notStarted}, failed, failed},
-		{rareCase, outcome{status: right}, known, known},
-		{rareCase, outcome{status: setUpFailed}, noVerdict, failed},
-		{test, outcome{status: 2}, failed, failed}, // A panic.
-		{test, outcome{status: 3}, failed, failed},
-		{test, stalled(1), noVerdict, failed},
-		{test, stalled(2), failed, failed},
-		{test, outcome{status: 1, stall: time.Second, grave: "DATA RACE"}, failed, failed},
-		{fixedCase, outcome{status: setUpFailed, grave: "panic:"}, failed, failed},
-		{drill, stalled(1), failed, failed},
-		{drill, outcome{status: unfitMachine}, noVerdict, notJudged},
-		{batch, stalled(1), failed, failed},
-		{hunt, outcome{status: 1}, found, found},
-		{hunt, outcome{status: -1, hung: true}, found, found},
-	} {
-		first, last := judge(job{kind: c.kind}, c.outcome), judge(job{kind: c.kind, played: c.kind.plays() - 1}, c.outcome)
-		if first.verdict != c.first || last.verdict != c.last {
-			t.Errorf("%s, %+v: %s at first, and %s at last", c.kind, c.outcome, first.verdict, last.verdict)
-		}
-	}
-}
-
 func TestBadListsAreRefused(t *testing.T) {
-	for _, list := range []string{"a\tcase", "a\tcores=0\ttrue", "a\tcores=NaN\ttrue", "a\tseconds=soon\ttrue", "a\talone\ttrue", "a\t\ttrue\na\t\ttrue"} {
+	for _, list := range []string{"a\tcase", "a\tcores=0\ttrue", "a\tcores=33\ttrue", "a\tcores=NaN\ttrue", "a\tseconds=soon\ttrue", "a\talone\ttrue", "a\t\ttrue\na\t\ttrue"} {
 		if _, err := parseJobs(strings.NewReader(list)); err == nil {
 			t.Errorf("%q is accepted", list)
 		}
 	}
 }
 
-func TestAStallExcusesTestsOnlyIfEachThatFailedMetIt(t *testing.T) {
+func TestAJobFeelsTheStallsOfItsOwnCoresAndTheirAftermath(t *testing.T) {
 	at := func(second int) time.Time { return time.Unix(int64(second), 0) }
 	s := &stalls{seen: []stall{{span{at(80), at(82)}, 1}}}
-	for output, want := range map[string]time.Duration{
-		"--- FAIL: TestA (30.00s)\n":                                2 * time.Second,
-		"--- FAIL: TestA (14.00s)\n":                                2 * time.Second, // In its aftermath.
-		"--- FAIL: TestA (10.00s)\n":                                0,
-		"--- FAIL: TestA (0.00s)\n    --- FAIL: TestA/b (30.00s)\n": 2 * time.Second,
-		"--- FAIL: TestA (30.00s)\n--- FAIL: TestB (1.00s)\nFAIL\n": 0,
-		"panic: test timed out\n":                                   0,
-	} {
-		failures := scan(strings.NewReader(output), func() time.Time { return at(100) }).failures
-		if got := s.duringEach([]int{0, 1}, failures); got != want {
-			t.Errorf("%q met a stall of %v", output, got)
+	for began, want := range map[int]time.Duration{70: 2 * time.Second, 86: 2 * time.Second, 90: 0} {
+		if got := s.longest([]int{0, 1}, span{at(began), at(100)}); got != want {
+			t.Errorf("from %d s it met a stall of %v", began, got)
 		}
-		if got := s.duringEach([]int{0, 2}, failures); got != 0 {
-			t.Errorf("%q met another core's stall", output)
+		if got := s.longest([]int{0, 2}, span{at(began), at(100)}); got != 0 {
+			t.Errorf("from %d s it met another core's stall", began)
 		}
 	}
 }
@@ -219,7 +174,7 @@ func TestAFailureIsPrintedAtOnceWithItsLog(t *testing.T) {
 	var out strings.Builder
 	r, s := newReport(&out, io.Discard, 1), stage{t.TempDir(), new(stalls)}
 	j := must.Get(parseJob("cases/a/b\tcase\tsleep 1000 & echo \"$(nproc) core, $(ip -o link | grep -c ',UP') link\"; false; echo unseen"))
-	r.add(judge(j, s.play(t.Context(), j, must.Get(allowedCores())[:1])))
+	r.add(gate{}.judge(j, s.play(t.Context(), j, must.Get(allowedCores())[:1])))
 	if text := out.String(); !strings.Contains(text, "FAILED") || !strings.HasSuffix(text, "cases/a/b: its exit status is 1\n   1 core, 1 link\n") {
 		t.Errorf("it printed %q", text)
 	}

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -41,8 +40,8 @@ func (r *report) add(one result) {
 	fmt.Fprintf(r.table, "%s\t%s\t%.0f\t%.1f\t%.1f\t%d\t%.0f\t%g\n",
 		one.name, one.verdict, at.Seconds(), one.wall.Seconds(), one.cpu.Seconds(), one.stall.Milliseconds(), one.length.Seconds(), one.cores)
 	r.left += one.replays - 1
-	if one.verdict != passed && one.verdict != known {
-		fmt.Fprintf(r.out, "== %s at %.0f s: %s: %s\n%s", one.verdict, at.Seconds(), one.name, one.why, excerpt(one.log))
+	if one.verdict != passed && one.verdict != knownIssue {
+		fmt.Fprintf(r.out, "== %s at %.0f s: %s: %s\n%s", one.verdict, at.Seconds(), one.name, one.why, excerpt(one.outcome))
 	}
 	if time.Since(r.told) >= progressEvery {
 		r.told = time.Now()
@@ -50,17 +49,13 @@ func (r *report) add(one result) {
 	}
 }
 
-func excerpt(path string) string {
-	if path == "" {
+func excerpt(o outcome) string {
+	if o.output == "" {
 		return ""
 	}
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return err.Error() + "\n"
-	}
-	lines := strings.Split(strings.TrimRight(string(text), "\n"), "\n")
+	lines := strings.Split(strings.TrimRight(o.output, "\n"), "\n")
 	if over := len(lines) - 2*logEnds; over > 0 {
-		lines = slices.Replace(lines, logEnds, logEnds+over, fmt.Sprintf("... %d more lines are in %s", over, path))
+		lines = slices.Replace(lines, logEnds, logEnds+over, fmt.Sprintf("... %d more lines are in %s", over, o.log))
 	}
 	return "   " + strings.Join(lines, "\n   ") + "\n"
 }
@@ -68,9 +63,17 @@ func excerpt(path string) string {
 // sumUp prints the summary, and says whether no job failed.
 func (r *report) sumUp(cores int) bool {
 	var cpu time.Duration
-	counts, stalled := map[verdict]int{}, 0
+	counts, stalled, knownTests, skipped := map[verdict]int{}, 0, 0, 0
 	for _, one := range r.results {
 		counts[one.verdict]++
+		for _, s := range one.skips {
+			if s.isKnownIssue() {
+				knownTests++
+			} else {
+				skipped++
+				fmt.Fprintf(r.out, "-- skipped: %s: %s: %s\n", one.name, s.test, s.why)
+			}
+		}
 		if cpu += one.cpu; one.stall > 0 {
 			stalled++
 		}
@@ -81,17 +84,19 @@ func (r *report) sumUp(cores int) bool {
 		fmt.Fprintf(r.out, "   %7.0f %7.0f %11.1f %9.1f  %s\n", one.wall.Seconds(), one.length.Seconds(), one.cpu.Seconds()/max(one.wall.Seconds(), 1), one.cores, one.name)
 	}
 	for _, one := range r.results {
-		if one.verdict != passed && one.verdict != known {
+		if one.verdict != passed && one.verdict != knownIssue {
 			fmt.Fprintf(r.out, "== %s: %s: %s\n", one.verdict, one.name, one.why)
 			if one.replays == afterStall {
-				fmt.Fprint(r.out, excerpt(one.log))
+				fmt.Fprint(r.out, excerpt(one.outcome))
 			}
 		} else if one.played > 0 {
 			fmt.Fprintf(r.out, "== PLAYED AGAIN, on cores of its own: %s: %s\n", one.name, one.verdict)
 		}
 	}
 	fmt.Fprintf(r.out, "== %d passed, %d failed, %d known issues, %d not judged, %d not run, %d finds of hunts; %d plays had no verdict, and %d of all %d met a stall\n",
-		counts[passed], counts[failed], counts[known], counts[notJudged], counts[notRun], counts[found], counts[noVerdict], stalled, len(r.results))
+		counts[passed], counts[failed], counts[knownIssue], counts[notJudged], counts[notRun], counts[found], counts[noVerdict], stalled, len(r.results))
+	fmt.Fprintf(r.out, "== within those jobs, %d tests showed known issues, and %d were skipped\n", knownTests, skipped)
 	fmt.Fprintf(r.out, "== %.0f s on %d cores, with %.0f s of CPU\n", time.Since(r.began).Seconds(), cores, cpu.Seconds())
+	fmt.Fprintf(r.out, "%d passed, %d failed, %d skipped\n", counts[passed], counts[failed], counts[knownIssue]+counts[notJudged]+counts[notRun])
 	return counts[failed] == 0
 }

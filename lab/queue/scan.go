@@ -3,44 +3,65 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
-	"io"
 	"regexp"
 	"strings"
-	"time"
 )
 
 var (
-	failLine = regexp.MustCompile(`^( *)--- FAIL: \S+ \(([0-9.]+s)\)`)
 	// graveLine is a crash, a data race, or a violation or lost update in a drill's summary.
 	graveLine = regexp.MustCompile(`\b(panic|fatal error): |DATA RACE|^[\s0-9]*(violation: |violations +[1-9]|updates .* [1-9][0-9]* lost)`)
+	// A Go test program names a test before each run of its lines, and lists it with its result when it and its siblings have ended.
+	turnLine   = regexp.MustCompile(`^=== (?:RUN|CONT|NAME|PAUSE) *(\S*)`)
+	resultLine = regexp.MustCompile(`^ *--- (PASS|FAIL|SKIP): (\S+) \(`)
+	logLine    = regexp.MustCompile(`^ +\S+\.go:[0-9]+: (.*)`)
 )
 
 // findings is what a job printed of note.
 type findings struct {
-	// failures has the span of each top-level Go test that failed.
-	// Go leaves parallel subtests out of a test's length, so the span is as long as the longest that it lists.
-	failures []span
-	grave    string
+	// output leaves out the lines of the Go tests that passed or were skipped.
+	output string
+	// grave is what the output has of a harm that nothing excuses.
+	grave string
+	skips []skip
 }
 
-// scan reads a job's output to its end, as it comes.
-func scan(output io.Reader, now func() time.Time) (f findings) {
-	for lines := bufio.NewReader(output); ; {
-		line, err := lines.ReadString('\n')
-		f.grave = cmp.Or(f.grave, strings.TrimSpace(graveLine.FindString(line)))
-		if match := failLine.FindStringSubmatch(line); match != nil {
-			if match[1] == "" || len(f.failures) == 0 {
-				f.failures = append(f.failures, span{now(), now()})
+// skip is a Go test that was skipped, and the last thing that it logged.
+type skip struct{ test, why string }
+
+func (s skip) isKnownIssue() bool { return strings.HasPrefix(s.why, "known issue ") }
+
+// isUnjudged says that the test measured that the machine was too slow to judge it.
+func (s skip) isUnjudged() bool { return strings.HasPrefix(s.why, "not judged: ") }
+
+func scan(log string) (f findings) {
+	type testLine struct{ test, text string }
+	var lines []testLine
+	test, logged, sound := "", map[string]string{}, map[string]bool{}
+	for line := range strings.Lines(log) {
+		if turn := turnLine.FindStringSubmatch(line); turn != nil {
+			test = turn[1]
+		} else if result := resultLine.FindStringSubmatch(line); result != nil {
+			test, sound[result[2]] = "", result[1] != "FAIL"
+			lines = append(lines, testLine{result[2], line})
+			if result[1] == "SKIP" {
+				f.skips = append(f.skips, skip{result[2], logged[result[2]]})
 			}
-			length, _ := time.ParseDuration(match[2])
-			if last := &f.failures[len(f.failures)-1]; length > last.to.Sub(last.from) {
-				last.from = last.to.Add(-length)
-			}
-		}
-		if err != nil {
-			return f
+		} else if entry := logLine.FindStringSubmatch(line); entry != nil {
+			lines, logged[test] = append(lines, testLine{test, line}), entry[1]
+		} else if strings.HasPrefix(line, "        ") {
+			lines = append(lines, testLine{test, line})
+		} else {
+			lines = append(lines, testLine{"", line}) // The runtime and child processes write whoever's turn it is.
 		}
 	}
+	var output strings.Builder
+	for _, line := range lines {
+		if !sound[line.test] {
+			output.WriteString(line.text)
+			f.grave = cmp.Or(f.grave, strings.TrimSpace(graveLine.FindString(line.text)))
+		}
+	}
+	f.output = output.String()
+	return f
 }

@@ -3,28 +3,33 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
-// The exit statuses of a case. A drill shares the first and the last, and a test program the first two.
+// The exit statuses of a case. A drill shares the first two and unfitMachine, and a test program the first two.
 const (
 	right = iota
 	buggy
 	setUpFailed
 	unfitMachine
+	late
 )
 
 // outcome is what was measured of one play.
 type outcome struct {
+	findings
 	status int
 	// hung says that it was ended at its limit.
 	hung      bool
 	wall, cpu time.Duration
-	// stall is the machine's longest that the job can have felt. For a test program that failed, it is the least such among the tests that did.
+	// stall is the machine's longest that the job can have felt.
 	stall time.Duration
-	// grave is what it printed of a harm that no stall explains: a crash, a data race, or a checker's finding.
-	grave string
 	log   string
 }
 
@@ -33,19 +38,23 @@ type verdict string
 const (
 	passed verdict = "passed"
 	failed verdict = "FAILED"
-	// known is an open bug's case that went as expected.
-	known verdict = "known issue"
+	// knownIssue is an open bug's case that went as expected.
+	knownIssue verdict = "known issue"
 	// found is a hunt that failed.
 	found verdict = "FOUND BY A HUNT"
 	// noVerdict is a play that is to be repeated.
 	noVerdict verdict = "NO VERDICT"
+	// notJudged and notRun are only for jobs that have an excuse. Others fail.
 	notJudged verdict = "NOT JUDGED"
 	notRun    verdict = "NOT RUN"
 )
 
-// afterStall is how many plays must all be right to outweigh one that failed beside a stall. Most long jobs meet a stall, and
-// the queue cannot tell lateness from other harm, so a single play would pass too many bugs that show only sometimes.
-const afterStall = 3
+const (
+	// afterStall is how many plays must all be in time to outweigh one that was late beside a stall.
+	afterStall = 3
+	// chances is how often a job is played that shows nothing: it cannot be judged, or its open bug does not show.
+	chances = 3
+)
 
 type result struct {
 	job
@@ -56,37 +65,83 @@ type result struct {
 	replays int
 }
 
-// judge gives a play its verdict. A job that fails is played again only if it never reached its check, or if a measurement
-// that owes nothing to its result shows that the machine stalled. Grave harm has no excuse, nor has a job's last play.
-func judge(j job, o outcome) result {
-	r := result{job: j, outcome: o, verdict: failed, why: fmt.Sprintf("its exit status is %d", o.status)}
-	excuse := func(why string, replays int, atLast verdict) {
-		if r.verdict, r.why = atLast, why; j.played+1 < j.kind.plays() {
-			r.verdict, r.replays = noVerdict, replays
-		}
-	}
+// gate gives each play its verdict.
+type gate struct {
+	open    map[string]known.Case
+	excused excuses
+}
+
+func readGate(open, excused string) (g gate, err error) {
+	var errs [2]error
+	g.open, errs[0] = known.Cases(open)
+	g.excused, errs[1] = readExcuses(excused)
+	return g, errors.Join(errs[:]...)
+}
+
+// judge plays a job again only if it saw no harm but lateness. That is if it was late beside a stall which the queue measured
+// itself, if it could not be judged, or if its open bug did not show. Any other failure is final.
+func (g gate) judge(j job, o outcome) result {
+	r := result{job: j, outcome: o}
+	r.verdict, r.why, r.replays = g.weigh(j, o)
 	switch {
-	case o.hung:
-		r.why = fmt.Sprintf("it did not end within %v", j.limit())
-	case j.kind == openCase && o.status == right:
-		excuse("the known issue did not show: mend the case, or take it off open.txt and the known issues", 1, failed)
-	case j.kind == rareCase && o.status == right:
-		r.verdict, r.why = known, "it did not show this time"
-	case (j.kind == openCase || j.kind == rareCase) && o.status == buggy:
-		r.verdict, r.why = known, ""
-	case o.status == right:
-		r.verdict, r.why = passed, ""
-	case o.grave != "":
-		r.why += fmt.Sprintf(", and it printed %q", o.grave)
-	case j.kind.isCase() && o.status == setUpFailed:
-		excuse("its set-up failed", 1, failed)
-	case (j.kind.isCase() || j.kind == drill) && o.status == unfitMachine:
-		excuse("it found that this machine cannot judge it", 1, notJudged)
-	case (j.kind == fixedCase || j.kind == test) && o.status == buggy && o.stall > 0:
-		excuse(fmt.Sprintf("%s, and the machine stalled for %v", r.why, o.stall.Round(time.Millisecond)), afterStall, failed)
-	}
-	if j.kind == hunt && r.verdict == failed {
+	case r.replays > 0:
+		r.verdict = noVerdict
+	case j.kind == hunt && r.verdict == failed:
 		r.verdict = found
 	}
 	return r
 }
+
+// weigh returns the verdict that stands if there are to be no replays.
+func (g gate) weigh(j job, o outcome) (v verdict, why string, replays int) {
+	bug, open := g.open[strings.TrimPrefix(j.base(), "cases/")]
+	status := fmt.Sprintf("its exit status is %d", o.status)
+	switch {
+	case o.hung:
+		return failed, fmt.Sprintf("it did not end within %v", j.limit()), 0
+	case o.grave != "" && (o.status != right || j.kind == script):
+		return failed, fmt.Sprintf("%s, and it printed %q", status, o.grave), 0
+	case open && o.status == right && bug.Sometimes:
+		return knownIssue, "it did not show this time", 0
+	case open && o.status == right:
+		return failed, "the known issue did not show: mend the case, or take it off open.txt and the known issues", j.anotherChance()
+	case open && (o.status == buggy || o.status == late):
+		if err := bug.Shows(o.output); err != nil {
+			return failed, err.Error(), 0
+		}
+		return knownIssue, "", 0
+	case o.status == right:
+		return g.weighSkips(j, o.skips)
+	case j.kind == script && o.status == setUpFailed:
+		return failed, "its set-up failed", 0
+	case (j.kind == script || j.kind == drill) && o.status == unfitMachine:
+		if g.excused.cover(j, skip{wholeJob, o.output}) {
+			return notJudged, "it found that this machine cannot judge it", 0
+		}
+		return failed, "it could not be judged, and has no excuse", j.anotherChance()
+	case j.kind == script && o.status == late && o.stall > 0 && j.played == 0:
+		return failed, fmt.Sprintf("it was late, and the machine stalled for %v", o.stall.Round(time.Millisecond)), afterStall
+	}
+	return failed, status, 0
+}
+
+func (g gate) weighSkips(j job, skips []skip) (v verdict, why string, replays int) {
+	skips = slices.DeleteFunc(slices.Clone(skips), func(s skip) bool { return s.isKnownIssue() || g.excused.cover(j, s) })
+	if len(skips) == 0 {
+		return passed, "", 0
+	}
+	if !slices.ContainsFunc(skips, func(s skip) bool { return !s.isUnjudged() }) {
+		replays = j.anotherChance()
+	}
+	return failed, fmt.Sprintf("it skipped tests that have no excuse: %q", skips), replays
+}
+
+// unplayed is the result of a job that this machine cannot run.
+func (g gate) unplayed(j job, why string) result {
+	if g.excused.cover(j, skip{wholeJob, why}) {
+		return result{job: j, verdict: notRun, why: why}
+	}
+	return result{job: j, verdict: failed, why: why}
+}
+
+func (j job) anotherChance() (replays int) { return min(1, chances-1-j.played) }

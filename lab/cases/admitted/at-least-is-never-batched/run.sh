@@ -7,5 +7,5 @@ triangle; lab
 counts=$("$W/program" t/client.toml) || unfit "the program failed"
 read -r plain bounded <<< "$counts"; echo "routes in 3 s: $plain without AtLeast, and $bounded with it"
 [ "$plain" -gt 1000 ] || unfit "too few routes are answered"
-[ $((5 * bounded)) -ge "$plain" ] || bug "questions with AtLeast are not batched"
+[ $((5 * bounded)) -ge "$plain" ] || too_late "questions with AtLeast are not batched"
 right "questions with AtLeast are batched too"

@@ -10,5 +10,6 @@ for i in $(seq $times); do
 	sleep 0.5; kill $!; wait $!
 done
 began=$SECONDS; "$W/program" t/client.toml > all; code=$? took=$((SECONDS - began))
-[ $code = 0 -a $took -lt 30 ] && right "the read took $took s"
-bug "the read took $took s, and exited with $code"
+[ $code = 0 ] || bug "the read took $took s, and exited with $code"
+[ $took -lt 30 ] || too_late "the read took $took s"
+right "the read took $took s"

@@ -15,4 +15,4 @@ ctl recover apply recovery --force --timeout 60s; await 20 holds true plan show
 took="$((SECONDS - began)) s, and the survivors $((($(ticks) - before) / 100)) s of CPU"
 grep -h 'msg=started' c[4-7].log | sed 's/cluster=[^ ]*//'
 [ $((SECONDS - began)) -le 20 ] && right "the recovery took $took"
-bug "the recovery of three switches took $took"
+too_late "the recovery of three switches took $took"

@@ -23,7 +23,7 @@ for round in $(seq 20); do
 	must await 30 'saved: port 1 light false' cat a.log
 	took=$(awk '/saved: port 1 light false/ {print $8}' a.log); [ $took -le $worst ] || worst=$took
 	echo "homes $homes, paused $pair: the link-down took $took ms; $(ctl status | sed -n 1p)"
-	[ $took -le 2000 ] || bug "a link-down took $took ms with five controllers in reach"
+	[ $took -le 2000 ] || too_late "a link-down took $took ms with five controllers in reach"
 	for c in $pair; do kill -CONT ${PID[c$c]}; done; mend a 1; must well; sleep 2
 done
 right "the slowest took $worst ms"

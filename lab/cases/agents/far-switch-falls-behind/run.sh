@@ -11,4 +11,4 @@ grep 'saved: set' a.log
 timely=$(awk '/saved: set 6000/ && $8 <= 4000' a.log | wc -l)
 [ $timely -ge 3 ] && right "$timely of 5 were saved within 4 s"
 ctl status | grep 'may fail'
-bug "only $timely of 5 changes were saved within 4 s"
+too_late "only $timely of 5 changes were saved within 4 s"

@@ -29,10 +29,10 @@ done
 say "$c is the liar"
 control || touch lie
 ctl service ping red -n 60 > ping.out 2>&1 & PID[ping]=$!
-sleep 4; control || within 3 grep -q 'results are kept' liar.log || broken "the liar was too slow"
+sleep 4; control || within 3 grep -q 'results are kept' liar.log || unjudged "the liar was too slow"
 at w ip link set dev e down; say "the link is cut"
 sleep 0.5; probe h-p h-r; say "$GOT of the customer's 20 packets arrive"; [ "$GOT" = 0 ] || broken "the service still carries"
-alive ping || broken "the ping had ended before the cut"
+alive ping || unjudged "the ping had ended before the cut"
 wait "${PID[ping]}"; status=$?; unset 'PID[ping]'; say "ping ends with status $status"; cat ping.out
 grep -q '^60 sent' ping.out || broken "ping gave no count"
 ! grep -q '^60 sent, 60 received' ping.out || bug "one lying controller hid every loss"

@@ -20,7 +20,7 @@ ctl drain a e --key t/operators/oncall.key --wait > drain.log 2>&1 || broken "$(
 within 10 shows 'path: w b e' ctl service status red || broken "the service has not moved"
 ! control || ping_it
 at a ip link set dev e down; say "the drained link is pulled"
-alive ping || broken "the ping had ended before that"
+alive ping || unjudged "the ping had ended before that"
 sleep 1; probe h-p h-r; say "$GOT of the customer's 20 packets arrive"; [ "$GOT" = 20 ] || broken "the service does not carry"
 echo "a new ping: $(ctl service ping red | head -1)"
 wait "${PID[ping]}"; unset 'PID[ping]'; echo "the running ping: $(head -1 ping.out)"

@@ -19,7 +19,7 @@ for try in 1 2; do
 	echo "c1 $end $took s; c4 gave it $runs runs"
 	if [ $took -gt 10 ]; then
 		[ $runs -gt 0 ] || setup_failed "c1 is slow, though the mock gave it nothing: $(tail -3 c1.log)"
-		bug "one peer keeps c1 from catching up"
+		too_late "one peer keeps c1 from catching up"
 	fi
 	stop "${!PID[@]}"; rm -r t ./*.log
 done

@@ -3,6 +3,7 @@
 # The reference storm, with two rounds of the tour of lies: the leader and its successor cram from before a burst until after it, with a stolen switch key.
 # CONTROL=1: they tell no lie.
 # Right: the p99 stays within 500 ms in every 5 s. The robbed switch's own waits are another matter.
+. "$(dirname "$0")/../../verdicts.sh"
 lab=$1/cairn-lab; work=$(mktemp -d); trap 'rm -rf "$work"' EXIT; cd "$work" || exit 2
 "$lab" gen meridian net --seed 5 --seconds 20 > /dev/null || exit 2
 echo at_ms,action,target,arg > net/faults.csv
@@ -11,5 +12,5 @@ echo at_ms,action,target,arg > net/faults.csv
 done
 "$lab" drill net --out out --rtt 10,20,25 2>&1 | tail -14
 [ -f out/result.json ] || exit 2
-jq -e '.harness.lag_ms.p99 < 100' out/result.json > /dev/null || { echo "the machine is too busy to tell"; exit 3; }
-jq -e '.latency_ms.worst_window_p99 <= 500' out/result.json > /dev/null || { echo "BUG: promise 4 is broken"; exit 1; }
+jq -e '.harness.lag_ms.p99 < 100' out/result.json > /dev/null || unjudged "the machine is too busy to tell"
+jq -e '.latency_ms.worst_window_p99 <= 500' out/result.json > /dev/null || too_late "promise 4 is broken"

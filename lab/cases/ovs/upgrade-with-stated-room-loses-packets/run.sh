@@ -23,7 +23,7 @@ carrying 6; sleep 5; all_carry || broken "the released programs do not carry"
 control || for s in $SWITCHES; do limit $s 0; done
 stream 20 200 1500; sleep 1; new_controllers
 change --grant shop,region=middle,region=east,switch=m:hand-over # Finalizing asks for this.
-finalize; alive stream || broken "the stream ended too soon"
+finalize; alive stream || unjudged "the stream ended too soon"
 counted; [ "$LOST" = 0 ] || bug "the upgrade of the controllers loses $LOST packets"
 
 forbidden() { until [ -e moved ]; do probe "$@" dport=666 count=100 wait=0.1; echo "$GOT" >> passed; done; }
