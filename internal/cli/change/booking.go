@@ -220,7 +220,7 @@ func (b *booking) move(i int, rate int64) (moved, met bool) {
 	routes := [2]route.Route{beside, b.held[j].Route}
 	if !ok {
 		pair.Hasty = d.Met
-		routes, ok, _ = pair.Find()
+		routes, ok = room.Jointly(demands, pair)
 	}
 	for side := 0; ok && side < len(both); side++ {
 		b.hold(both[side], b.holding(both[side], routes[side], demands[side].Rate))

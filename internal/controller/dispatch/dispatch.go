@@ -34,9 +34,8 @@ const (
 // Reports that have been slow for overloadAfter are in an overload, as when a network first boots. Those of rules then take seconds,
 // and rounds only repeat themselves. So they get one part in overloadShare of the time, down to one in 32 ticks.
 const (
-	overloadAfter  = 8 * time.Second
-	overloadShare  = 4
-	overloadRarity = 6
+	overloadAfter = 8 * time.Second
+	overloadShare = 4
 )
 
 // backlogTakes is how long the reports that waited through an outage need to commit.
@@ -163,7 +162,7 @@ func (d *Dispatcher) leastRarity(now time.Time) int {
 	case now.Sub(d.briskAt) <= burstTakes:
 		return min(bits.Len(ticks)+1, paths.Paced)
 	case now.Sub(d.briskAt) > overloadAfter && overloaded > paths.Rare:
-		return min(overloaded, overloadRarity)
+		return min(overloaded, paths.Rarest)
 	}
 	return min(bits.Len(ticks)+1, paths.Rare)
 }

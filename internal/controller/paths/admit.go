@@ -2,7 +2,6 @@ package paths
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -107,7 +106,7 @@ func (w *work) place(s *service, shedding bool) placement {
 	for i, d := range tried {
 		if d.refused() && d.service.entered {
 			p.demands[i] = w.demandOf(d.service, false)
-			p.demands[i].Searches, p.demands[i].Tries = d.Searches, p.demands[i].Tries+d.Searches
+			p.demands[i].Searches = d.Searches
 		}
 	}
 	if p.demands != tried {
@@ -153,7 +152,7 @@ func (w *work) refusal(d *demand) []step {
 	if refused == s.refused {
 		return nil
 	} else if b.current == nil {
-		return w.parking(b, refused)
+		return w.parking(b, 0, refused)
 	}
 	r := b.ingress.Rule
 	r.Refused = refused
@@ -209,7 +208,7 @@ func (w *work) admit() {
 	for s := range w.queued {
 		add(s)
 	}
-	groups, retries := uint64(1)<<bits.Len(uint(len(w.waiting)/retried)), w.calm && (len(w.queued) > 0 || w.Rarity() > Rare)
+	groups, retries := uint64(len(w.waiting)/retried)|1, len(w.queued) > 0 || w.sheds()
 	for s := range w.waiting {
 		if lane, named := w.Lacking(&s.Service, s.refused); named && !w.stillLacks(s, lane) || retries && uint64(scatter(s.ID)>>8)%groups == w.Tick/retryTicks%groups {
 			add(s)

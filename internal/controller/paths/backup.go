@@ -140,7 +140,8 @@ type guarded struct {
 	fabric.Crossing
 	neighbour, target ident.Switch
 	failed            []uint32
-	risky             set[uint32]
+	// ducts has the links of each duct that a failed one lies in, in order.
+	ducts [][]uint32
 }
 
 func (x *index) guard(c fabric.Crossing) *guarded {
@@ -151,9 +152,7 @@ func (x *index) guard(c fabric.Crossing) *guarded {
 	for _, id := range g.failed {
 		for duct := range strings.FieldsFuncSeq(string(x.plan.Risk(id).Ducts), func(c rune) bool { return c == ';' }) {
 			if ducts.put(duct, true) {
-				for _, other := range x.plan.LinksIn(duct) {
-					g.risky.put(other, true)
-				}
+				g.ducts = append(g.ducts, x.plan.LinksIn(duct))
 			}
 		}
 	}
@@ -181,7 +180,7 @@ func (g *guarded) flawOf(link uint32) flaw {
 
 func (g *guarded) flawApart(link uint32, least flaw) flaw {
 	switch {
-	case len(g.risky) > 0 && g.risky.has(link):
+	case slices.ContainsFunc(g.ducts, func(duct []uint32) bool { return within([]uint32{link}, duct) }):
 		return sharesRisk
 	case g.x.going[link] == shaky:
 		return max(least, isShaky)
@@ -247,10 +246,8 @@ func (w *work) cheapest(g *guarded, l *leeway, bound flaw) []uint32 {
 			links = append(links, id)
 		}
 	}
-	for id := range g.risky {
-		if bound <= sharesRisk {
-			links = append(links, id)
-		}
+	if bound <= sharesRisk {
+		links = append(links, slices.Concat(g.ducts...)...)
 	}
 	r, ok := w.open().Avoiding(l.ban.Switches, links).Segment(uint32(g.Switch), uint32(g.target))
 	if !ok || slices.ContainsFunc(r.Links, func(id uint32) bool { return g.flawOf(id) >= bound }) {

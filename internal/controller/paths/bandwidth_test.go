@@ -48,6 +48,14 @@ func (s shop) spec(name, carries, from string) *pb.ServiceSpec {
 	return spec
 }
 
+// setCapacity is in millions.
+func (w *world) setCapacity(a, b string, capacity uint64) {
+	id, _ := w.View.Plan().LinkAt(w.id(a), b)
+	wire := must(plan.Numbering(w.View.Plan().Named).Link(w.View.Plan().LinkRow(w.View.Plan().Link(id))))
+	wire.Capacity = capacity * mega
+	w.edit(&pb.PlanEdit{Unwire: []*pb.PlanPort{{Switch: wire.A, Port: wire.APort}}, Wire: []*pb.PlanLink{wire}})
+}
+
 func (s shop) ask(q *pb.ServicesQuestion) *pb.ServicesInfo {
 	s.report(time.Millisecond, 1)
 	return must(census.New().Take(s.tb.Context(), s.View, q))
@@ -378,8 +386,11 @@ func newRatedTrial(tb testing.TB, seed uint64) *trial {
 }
 
 func TestPlacementIsTheSameOnEveryControllerAndSettlesWithinTheCapacities(t *testing.T) {
-	total := map[string]int{}
-	for seed := *firstSeed; seed < *firstSeed+*numSeeds; seed++ {
+	total, seeds := map[string]int{}, []uint64{101097, 700218} // In those a pair laid and retired a chain without end.
+	for i := range *numSeeds {
+		seeds = append(seeds, *firstSeed+i)
+	}
+	for _, seed := range seeds {
 		trial := newRatedTrial(t, seed)
 		if found := trial.judged(func() {
 			for _, kind := range [...]spell{anything, nudges, anything} {

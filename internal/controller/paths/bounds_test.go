@@ -19,7 +19,10 @@ import (
 
 // allocations counts those of the next round. They stand for its work, since no search or reading goes without some.
 // They are the whole process's, so its callers are not parallel.
-func (w *world) allocations() uint64 {
+func (w *world) allocations() uint64 { return w.cost().Mallocs }
+
+// cost returns the Mallocs and TotalAlloc of the next round.
+func (w *world) cost() runtime.MemStats {
 	w.report(paths.Tick, 1)
 	round, _ := paths.RoundAt(w.View, w.before)
 	round.Resumed = true // No path is reviewed.
@@ -28,7 +31,7 @@ func (w *world) allocations() uint64 {
 	runtime.ReadMemStats(&before)
 	w.deriver.Derive(round, router)
 	runtime.ReadMemStats(&after)
-	return after.Mallocs - before.Mallocs
+	return runtime.MemStats{Mallocs: after.Mallocs - before.Mallocs, TotalAlloc: after.TotalAlloc - before.TotalAlloc}
 }
 
 // dearestRound returns the most allocations of eight rounds that no switch hears, after one that has read the news.
@@ -87,6 +90,52 @@ func TestAChangeOfThePlanCostsTheSameWithMoreServices(t *testing.T) {
 		w.edit(&pb.PlanEdit{Services: []*pb.PlanService{w.service("back", "12.0.0.0/8", "z", "a", nil)}})
 		return w.allocations()
 	})
+}
+
+// The links of the duct that no path takes must cost the others' backups nothing.
+func TestCheckingBackupsCostsTheSameInALargerDuct(t *testing.T) {
+	wantBounded(t, 100, 3000, func(count int) uint64 {
+		links := []string{"a-m m-z a-x:20 x-z:20"}
+		for i := range count {
+			links = append(links, fmt.Sprintf("s%d-s%d", i, i+1))
+		}
+		n := network(strings.Join(links, " "))
+		for i := range n.Links {
+			if i < 2 || i >= 4 {
+				n.Links[i].Ducts = "leased"
+			}
+		}
+		w := newWorld(t, n, 1)
+		w.crowd(1, nil)
+		w.settle()
+		var bytes uint64
+		for i := range uint32(128) {
+			w.dear[w.link("s0", "s1")] = i % 2
+			bytes += w.cost().TotalAlloc
+		}
+		return bytes
+	})
+}
+
+// BenchmarkReplanAmongPolicies times the round after a change of the plan, with a policy between any two of 200 regions.
+func BenchmarkReplanAmongPolicies(b *testing.B) {
+	n := network("a-f f-z")
+	for i := range 200 {
+		n.Switches = append(n.Switches, netfile.Switch{Name: fmt.Sprint("s", i), Region: fmt.Sprint("r", i), Role: netfile.Edge})
+		for k := range 200 {
+			n.Policies = append(n.Policies, netfile.Policy{FromRegion: fmt.Sprint("r", i), ToRegion: fmt.Sprint("r", k), Via: netfile.Firewall})
+		}
+	}
+	w := newWorld(b, n, 1)
+	w.crowd(100, nil)
+	w.settle()
+	for capacity := uint64(1); b.Loop(); capacity++ {
+		b.StopTimer()
+		w.setCapacity("a", "f", capacity)
+		w.report(paths.Tick, 1)
+		b.StartTimer()
+		w.decide(nil)
+	}
 }
 
 func TestANetworkThatNeverHadAServiceHasOneRoundInSixteen(t *testing.T) {

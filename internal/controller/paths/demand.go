@@ -18,6 +18,8 @@ type demand struct {
 	// own is what it has now. It may keep that, unless it is crowded: it works, and a lane of its path is overbooked.
 	own     []claim
 	crowded bool
+	// beside has what others would take first, if it is only a trial.
+	beside []claim
 
 	// swayed says that others' loads bore on the visit.
 	swayed bool
@@ -37,7 +39,7 @@ func (w *work) demandOf(s *service, raising bool) *demand {
 		d.Rate, d.Lenient = int64(s.Bandwidth), w.rebooted(s)
 	case s.slot != 0 || s.onBackup || s.outdated:
 		d.Lenient = true
-	case slices.ContainsFunc(d.own, func(c claim) bool { return !c.detour && w.over.has(c.lane) }):
+	case w.crowds(d.own):
 		d.crowded = true
 	case !s.unfinished && !s.linked:
 		d.Worth = w.worth(s)
@@ -49,6 +51,37 @@ func (w *work) demandOf(s *service, raising bool) *demand {
 		d.Tries = 0
 	}
 	return d
+}
+
+// trying returns a copy of the work that searches for a service, which may be nil, as if it had to fit beside some claims. Others need no room there.
+func (w *work) trying(s *service, beside []claim) *work {
+	trial := *w
+	if trial.demands = [2]*demand{}; w.limited && s != nil && s.Bandwidth != 0 {
+		d := &demand{Demand: room.Demand{Rate: s.rate, Tries: room.LenientTries}, service: s, own: w.holdingsAt(s, s.rate), beside: beside}
+		if d.crowded, trial.demands[0] = w.crowds(d.own), d; !s.entered {
+			d.Rate = int64(s.Bandwidth)
+		}
+	}
+	return &trial
+}
+
+// gains returns what a demand, which may be nil, would take by a route beyond what it has.
+func (x *index) gains(d *demand, r route.Route) (gains []claim) {
+	if d == nil {
+		return nil
+	}
+	claims := x.claimsOf(d, r)
+	for i, c := range claims {
+		if own := sumAt(d.own, c.lane); sumAt(claims[:i+1], c.lane).paths > own.paths+own.detours {
+			gains = append(gains, c)
+		}
+	}
+	return gains
+}
+
+// crowds reports whether a lane of a path is overbooked.
+func (x *index) crowds(own []claim) bool {
+	return slices.ContainsFunc(own, func(c claim) bool { return !c.detour && x.over.has(c.lane) })
 }
 
 // worth returns the cost of a service's path, or 0 if a link of it is shaky.
@@ -87,7 +120,7 @@ func (w *work) lacks(d *demand, lane fabric.Lane, wanted int64) bool {
 	}
 	d.swayed = true
 	l := w.loads[lane]
-	return l.paths+l.detours+w.placed[lane]-own.paths-own.detours+wanted > capacity
+	return l.paths+l.detours+w.placed[lane]+sumAt(d.beside, lane).paths-own.paths-own.detours+wanted > capacity
 }
 
 // claimsOf returns what a route would take.

@@ -38,15 +38,18 @@ const (
 	grace = int64(3 * time.Second / time.Microsecond)
 	// surveying is how long a switch that has booted may take to report its dark ports.
 	surveying = int64(3 * time.Second / time.Microsecond)
-	// riding is how long a path stays on a backup in a storm, since most links soon return.
+	// riding is how long a path stays on a backup unless it is calm, since most links soon return.
 	riding = int64(10 * time.Second / time.Microsecond)
+	// straying is how long a path that has been moved is likely to be off its route.
+	straying = int64(10 * time.Minute / time.Microsecond)
 )
 
 // maxLingering bounds the retired chains that stay, while the ingress rule keeps changing.
 const maxLingering = 3
 
 // many is the services, or the switches, past which each is looked at less often.
-const many = 20_000
+// Past several, a round makes up for earlier ones only with what a failure may have left undone.
+const many, several = 20_000, 4096
 
 // Deriver decides rounds, in any order. Its zero value is ready for use, and it is safe for concurrent use.
 type Deriver struct {
@@ -90,7 +93,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	}
 	x := d.index
 	w := &work{
-		Round: r, index: x, pace: x.pace(r.ticks()), routers: d.routers(router), now: r.View.Time(),
+		Round: r, index: x, pace: x.pace(r), routers: d.routers(router), now: r.View.Time(),
 		out: orders{}, placed: map[fabric.Lane]int64{},
 	}
 	w.enforce()
@@ -177,35 +180,35 @@ func (w *work) take(services []*service, bound, dear int) (taken []*service) {
 	return taken
 }
 
-// review starts to move the paths whose turn it is onto their routes. In a storm routes change faster than paths could
-// follow, so only those move that have long been on a backup, and have no second one.
+// review starts to move the paths whose turn it is onto their routes. Those come first that have no second backup, as they are on one.
+// In a storm routes change faster than paths could follow, so few are looked at.
 func (w *work) review() {
 	p := shortPeriod
 	if w.services.len() > many {
-		if p = longPeriod; w.calm && w.recovering {
+		if p = longPeriod; w.recovering && !w.stormy {
 			p = mediumPeriod
 		}
 	}
-	var due []*service
-	for _, phase := range w.phases(p) {
+	var bypassed, direct []*service
+	for phase, again := range w.phases(p) {
 		for ; phase < len(w.byPhase); phase += int(p) {
 			for _, id := range w.byPhase[phase] {
-				if s := w.services.at(id); s.works && (w.calm || s.onBackup) && !w.moving.has(s) && w.TakesRules(s.From) && !w.outOfSight(s) {
-					due = append(due, s)
+				switch s := w.services.at(id); {
+				case !s.works || w.moving.has(s) || !w.TakesRules(s.From) || w.outOfSight(s):
+				case !s.onBackup && again && w.services.len() > several && w.age(s.rerouted) > straying:
+				case !s.onBackup:
+					direct = append(direct, s)
+				case w.calm || w.age(w.ridingSince(s)) >= riding:
+					bypassed = append(bypassed, s)
 				}
 			}
 		}
 	}
-	if due = w.fairly(due); !w.calm {
-		var ripe []*service
-		for i := 0; i < len(due) && len(ripe) < w.allowance; i++ {
-			if w.age(w.ridingSince(due[i])) >= riding {
-				ripe = append(ripe, due[i])
-			}
-		}
-		due = ripe
+	bound := 2 * w.ticks() * reviewWork
+	if w.stormy {
+		bound = 2 * w.allowance
 	}
-	moves := w.visits(w.take(due, 2*w.ticks()*reviewWork, w.ticks()*reviewWork), false)
+	moves := w.visits(w.take(append(w.fairly(bypassed), w.fairly(direct)...), bound, min(w.ticks(), maxTicks)*reviewWork), false)
 	w.allow(slices.DeleteFunc(moves, func(steps []step) bool { return slices.ContainsFunc(steps, w.leadsIntoDoubt) }), w.allowance)
 }
 

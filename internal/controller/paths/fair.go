@@ -82,7 +82,7 @@ func scatter(n uint32) uint32 {
 // searches for all its backups. Fewer are seen to of those that need no repair: those that work, and in a storm those that have no path.
 func (w *work) weight(s *service) int {
 	switch {
-	case s.searchesForPair() && (s.slot == 0 || !w.calm && len(s.turns) == 0):
+	case s.searchesForPair() && (s.slot == 0 || w.stormy && len(s.turns) == 0):
 		return 256
 	case s.searchesForPair():
 		return 64

@@ -170,7 +170,7 @@ func (x *index) replan(old *plan.Plan, news fabric.News) {
 	var regions set[string]
 	for _, both := range [...][2]*plan.Plan{{old, x.plan}, {x.plan, old}} {
 		for _, policy := range both[0].Policies() {
-			if !slices.Contains(both[1].Policies(), policy) {
+			if both[1].Via(policy.FromRegion, policy.ToRegion) != policy.Via {
 				regions.put(policy.ToRegion, true)
 			}
 		}

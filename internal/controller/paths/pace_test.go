@@ -37,14 +37,27 @@ func (w *world) untilWhole(step func()) time.Duration {
 
 func (w *world) tick() { w.step(paths.Tick) }
 
-// storm lasts for 2 s.
-func (w *world) storm() {
+// So many ports change in 2 s of a normal day, and of a storm.
+const normalPorts, stormPorts = 1500, 4000
+
+// churn lasts for 2 s.
+func (w *world) churn(ports int) {
 	var downs []*pb.Observation
 	far := w.S[w.id("far")]
-	for port := range 600 {
+	for port := range ports {
 		downs = append(downs, far.Down(fmt.Sprint(port)))
 	}
 	w.commit(time.Millisecond, far.Reports(downs)...)
+}
+
+// endure goes on for some seconds, in which so many ports keep changing.
+func (w *world) endure(seconds, ports int) {
+	for range seconds {
+		w.churn(ports)
+		for range time.Second / paths.Tick {
+			w.tick()
+		}
+	}
 }
 
 func TestLayingManyServicesDelaysNoRepair(t *testing.T) {
@@ -163,26 +176,71 @@ func (w *world) count(holds func(fabric.Status) bool) (n int) {
 	return n
 }
 
-func TestALongStormLeavesNoServiceOnABackupAndMovesNoOther(t *testing.T) {
+func TestANormalDayLeavesNoServiceOnABackupAndStopsNoMove(t *testing.T) {
 	t.Parallel()
 	w := laid(t, "a-z a-x:20 x-z:20 z-far far-y:30 z-y", "")
 	w.crowd(200, nil)
 	w.edit(&pb.PlanEdit{Services: []*pb.PlanService{w.service("quiet", "12.0.0.0/8", "z", "far", nil)}})
 	w.settle()
 	w.cut[w.link("a", "z")], w.dear[w.link("z", "far")] = true, 100
-	for range 14 {
-		w.storm()
-		for range 25 {
-			w.tick()
+	riding := func() int { return w.count(func(s fabric.Status) bool { return s.Why == fabric.OnBackup }) }
+	if w.endure(9, normalPorts); riding() != 201 {
+		t.Errorf("only %d wait for the link to return", riding())
+	}
+	if w.endure(5, normalPorts); riding() > 0 {
+		t.Errorf("%d are still on their backup", riding())
+	}
+	if during := w.way(w.View.Plan().Services()[1]); during != "z y far" {
+		t.Errorf("a path that got dearer goes %q", during)
+	}
+}
+
+func TestAStormSlowsMoves(t *testing.T) {
+	t.Parallel()
+	w := laid(t, "a-z a-x:20 x-z:20 z-far", "")
+	w.crowd(2000, nil)
+	w.settle()
+	w.dear[w.link("a", "z")] = 100
+	w.endure(5, stormPorts)
+	if moved := w.count(func(s fabric.Status) bool { return len(s.Path) == 3 }); moved < 250 || moved > 550 {
+		t.Errorf("%d have moved in 5 s", moved)
+	}
+}
+
+func TestRoomIsGivenOutAndTakenBackWhateverTheLoad(t *testing.T) {
+	t.Parallel()
+	for _, ports := range []int{normalPorts, stormPorts} {
+		s := newShop(t, "a-z a-b b-z c-z c-d d-z z-far")
+		for _, name := range []string{"p", "q", "waits"} {
+			s.put(name, "10.0.0.0/8 80M", "a")
+		}
+		s.put("squeezed", "10.0.0.0/8 80M", "c")
+		s.settle()
+		s.churn(ports)
+		s.setCapacity("a", "b", 200)
+		s.setCapacity("b", "z", 200)
+		s.setCapacity("c", "z", 10)
+		s.endure(2, ports)
+		s.stands("p: a z 80M, q: a b z 80M, squeezed: c d z 80M, waits: a b z 80M")
+	}
+}
+
+func TestOneRoundIn32DoesAPeriodsWorkInAPeriod(t *testing.T) {
+	t.Parallel()
+	w := laid(t, "a-z a-x:20 x-z:20", "")
+	w.crowd(500, nil)
+	w.settle()
+	w.dear[w.link("a", "z")] = 100
+	for rounds := 0; rounds < 4; { // Two to move them, and two to protect them.
+		if w.report(paths.Tick, 1); w.View.Time()/paths.Tick.Microseconds()%32 == 0 {
+			w.decide(nil)
+			w.deliver()
+			rounds++
 		}
 	}
-	if riding := w.count(func(s fabric.Status) bool { return s.Why == fabric.OnBackup }); riding > 0 {
-		t.Errorf("%d are still on it", riding)
-	}
-	quiet := w.View.Plan().Services()[1]
-	during := w.way(quiet)
-	if w.settle(); during != "z far" || w.way(quiet) != "z y far" {
-		t.Errorf("a path that got dearer goes %q in the storm, and %q after it", during, w.way(quiet))
+	w.report(paths.Tick, 1)
+	if done := w.count(func(s fabric.Status) bool { return len(s.Path) == 3 && s.State == fabric.Protected }); done != 501 {
+		t.Errorf("only %d have moved, and are protected", done)
 	}
 }
 

@@ -68,9 +68,9 @@ func (p *pair) yields(i int) bool {
 	return p.sides[i] != nil && p.sides[i].unplugged && p.sides[1-i] != nil && !p.sides[1-i].unplugged
 }
 
-// overdue reports whether a side with no path has had its time to get one.
+// overdue reports whether a side with no path has had its time to get one. That begins when it loses its path, to a failure or to the plan.
 func (p *pair) overdue(s *side) bool {
-	if s.ingress == nil {
+	if s.ingress == nil || s.current == nil && !s.entered.Parked() {
 		return false
 	}
 	var broken int64
@@ -204,7 +204,7 @@ func (p *pair) goOn(i int) (busy bool) {
 	case s.service.barred || !p.TakesRules(s.service.From) || p.awaits(s.book):
 		return true
 	case s.current == nil && (s.ingress == nil || !s.entered.Parked()):
-		p.out = append(p.out, p.park(s)...)
+		p.out = append(p.out, p.parking(s.book, s.highest, segment.Refusal{})...)
 		return true
 	case p.unseen(p.sides[1-i]):
 		if s.service.withheld {
@@ -286,7 +286,7 @@ func (p *pair) reservation(i int, r, room route.Route) (l layout, ok bool) {
 func (p *pair) stage(i int, r, room route.Route) {
 	s := p.sides[i]
 	l, ok := p.reservation(i, r, room)
-	if !ok {
+	if !ok || !p.admits(s.book, l) {
 		return
 	}
 	known := *s.book
@@ -303,7 +303,8 @@ func (p *pair) stage(i int, r, room route.Route) {
 	}
 }
 
-func (p *pair) park(s *side) []step { return p.parking(s.book, segment.Refusal{}) }
+// park has a side give up its turn.
+func (p *pair) park(s *side) []step { return p.parking(s.book, 0, segment.Refusal{}) }
 
 // evict has a side give up a path that is of no use. Either end can do that.
 func (p *pair) evict(s *side) {

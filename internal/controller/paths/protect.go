@@ -114,12 +114,18 @@ func (w *work) protect() {
 	type loaded struct {
 		sw    ident.Switch
 		paths int32
+		// heeded is the least flaw of a backup for which another is looked for.
+		heeded flaw
 	}
 	var due []loaded
-	for _, phase := range w.phases(p) {
+	for phase, again := range w.phases(p) {
+		heeded := isShaky
+		if again && len(w.stations) > several {
+			heeded = sharesRisk
+		}
 		for sw := ident.Switch(phase); int(sw) < len(w.stations); sw += ident.Switch(p) {
 			if st := &w.stations[sw]; st.protected != w.era && !st.isolated && w.TakesRules(sw) && !w.Absent(sw) && len(st.turns)+w.NumBackups(sw) > 0 {
-				due = append(due, loaded{sw: sw})
+				due = append(due, loaded{sw: sw, heeded: heeded})
 				for _, t := range st.turns {
 					due[len(due)-1].paths += w.turns.at(t.id).count
 				}
@@ -127,18 +133,31 @@ func (w *work) protect() {
 		}
 	}
 	slices.SortFunc(due, func(a, b loaded) int { return cmp.Or(cmp.Compare(b.paths, a.paths), cmp.Compare(a.sw, b.sw)) })
-	for left := w.allowance; left > 0 && len(due) > 0; {
-		some := due[:min(len(due), max(left, 16))]
-		due = due[len(some):]
-		left = w.allow(mapped(some, func(l loaded) []step {
-			return w.protection(l.sw, (w.Tick/uint64(p)+uint64(l.sw))%uint64(unusedEvery/p) == 0)
-		}), left)
+	left := w.allowance
+	serve := func(due []loaded, least flaw) {
+		for left > 0 && len(due) > 0 {
+			some := due[:min(len(due), max(left, 16))]
+			due = due[len(some):]
+			left = w.allow(mapped(some, func(l loaded) []step { return w.protection(l.sw, max(least, l.heeded), w.tidies(l.sw, p)) }), left)
+		}
 	}
+	if !w.stormy {
+		serve(due, isShaky)
+		return
+	}
+	// In a storm any backup that works will do. Better ones get what is left, at the switches that are to be tidied.
+	serve(due, useless)
+	serve(slices.DeleteFunc(due, func(l loaded) bool { return !w.tidies(l.sw, p) || w.out[l.sw] != nil }), isShaky)
 }
 
-// protection returns the steps that give a switch the backups and the members that it should have. In a storm, any backup that works will do.
-func (w *work) protection(sw ident.Switch, tidy bool) (steps []step) {
-	st, used := &w.stations[sw], 0
+// tidies reports whether a switch that is seen to once in a period is to lose its unused backups this time.
+func (w *work) tidies(sw ident.Switch, p period) bool {
+	return ((w.last+uint64(p)-uint64(sw)%uint64(p))/uint64(p)+uint64(sw))%uint64(unusedEvery/p) == 0
+}
+
+// protection returns the steps that give a switch the backups and the members that it should have. A backup stays whose flaw is less than one heeded.
+func (w *work) protection(sw ident.Switch, heeded flaw, tidy bool) (steps []step) {
+	st, used, perfect := &w.stations[sw], 0, heeded == isShaky
 	for i, keyed := range st.turns {
 		t := fabric.Crossing{Switch: sw, BackupKey: keyed.BackupKey}
 		had := w.OwnBackup(t)
@@ -148,14 +167,14 @@ func (w *work) protection(sw ident.Switch, tidy bool) (steps []step) {
 		if _, state, _ := w.Hop(sw, t.Hop); state != fabric.Open {
 			continue
 		}
-		if w.calm && (i == 0 || st.turns[i-1].Hop != t.Hop) {
+		if perfect && (i == 0 || st.turns[i-1].Hop != t.Hop) {
 			if s, changes := w.membership(sw, t.Hop); changes {
 				steps = append(steps, s)
 			}
 		}
 		g := w.guard(t)
 		flaw := g.flaw(had)
-		if flaw == flawless || flaw < useless && !w.calm {
+		if flaw < heeded {
 			continue
 		}
 		var better segment.Hops
@@ -170,7 +189,7 @@ func (w *work) protection(sw ident.Switch, tidy bool) (steps []step) {
 		}
 	}
 	isDown := func(link uint32) bool { return w.LinkState(link) == fabric.Down }
-	if used < w.NumBackups(sw) && w.calm && (tidy || slices.ContainsFunc(w.plan.LinksOf(sw), isDown)) {
+	if used < w.NumBackups(sw) && perfect && (tidy || slices.ContainsFunc(w.plan.LinksOf(sw), isDown)) {
 		w.Entries(sw, segment.KindBackup, func(e segment.Entry, _ int64) bool {
 			item, _ := e.Item()
 			if b, sound := item.(segment.Backup); sound && w.isSpare(fabric.Crossing{Switch: sw, BackupKey: fabric.KeyOf(b)}, tidy) {
@@ -179,7 +198,7 @@ func (w *work) protection(sw ident.Switch, tidy bool) (steps []step) {
 			return len(steps) < maxSteps/2
 		})
 	}
-	if len(steps) == 0 && used == w.NumBackups(sw) && w.calm {
+	if len(steps) == 0 && used == w.NumBackups(sw) && perfect {
 		st.protected = w.era
 	}
 	return steps[:min(len(steps), maxSteps/2)]

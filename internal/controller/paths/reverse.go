@@ -18,6 +18,8 @@ type duplex struct {
 	members []*service
 	// second, unless nil, has other constraints than the leader, which takes only waypoints that suit both if there are any.
 	leader, second *service
+	// sold says that some member has a bandwidth, and some link a capacity. The waypoints must then have room for all.
+	sold bool
 }
 
 // tenants has the services by fabric.TenantOf.
@@ -62,7 +64,7 @@ func (x *index) regroup() {
 		}
 		var d *duplex
 		if slices.ContainsFunc(members, func(s *service) bool { return s.opposes(members[0]) }) {
-			d = &duplex{members: members}
+			d = &duplex{members: members, sold: x.limited && slices.ContainsFunc(members, func(s *service) bool { return s.Bandwidth != 0 })}
 			x.unled.put(d, true)
 		}
 		for _, s := range members {
@@ -115,7 +117,7 @@ func (s *service) leader() *service {
 }
 
 // following returns the cheapest route within a ban that has the leader's waypoints: those that it delivers by, or else those that it is about to get.
-// Failing both, it returns the service's own.
+// If it could not have those whatever the loads, it returns the service's own.
 func (w *work) following(b *book, ban diverse.Ban) (route.Route, bool) {
 	s, d := b.service, b.service.duplex
 	if r := w.mirrored(s, ban); r != nil {
@@ -124,44 +126,95 @@ func (w *work) following(b *book, ban diverse.Ban) (route.Route, bool) {
 	if d != nil && d.leader == s {
 		return w.leading(d, b.Terms, ban)
 	}
-	if d != nil && len(b.Roles) > 0 {
-		if d.leader.works {
-			if r, ok := w.by(s, b.Terms, d.leader.waypoints, ban); ok {
-				return r, true
-			}
+	if d == nil || len(b.Roles) == 0 {
+		return w.find(b.Terms, b.Unconstrained, ban)
+	}
+	if d.leader.works {
+		if r, ok := w.by(s, b.Terms, d.leader.waypoints, ban); ok {
+			return r, true
 		}
-		if led, ok := w.leading(d, w.Terms(&d.leader.Service), ban); ok {
-			if r, ok := w.by(s, b.Terms, lawful.WaypointsOf(led), ban); ok {
-				return r, true
-			}
+	}
+	joined := d.leader.waypoints
+	if led, ok := w.trying(d.leader, nil).leading(d, w.Terms(&d.leader.Service), ban); ok {
+		if r, ok := w.by(s, b.Terms, lawful.WaypointsOf(led), ban); ok {
+			return r, true
+		} else if !d.leader.works {
+			joined = lawful.WaypointsOf(led)
+		}
+	}
+	if own := w.demandFor(b.Terms); own != nil && !own.Lenient {
+		// Another waypoint would have room, and would drop the answers. So it waits or stays. If a failure has parted the two, it overbooks.
+		if r, ok := w.trying(nil, nil).by(s, b.Terms, joined, ban); ok {
+			own.Lenient = s.works && d.leader.works && !s.joins(s.waypoints)
+			return r, own.Lenient
 		}
 	}
 	return w.find(b.Terms, b.Unconstrained, ban)
 }
 
-// leading returns the route of a leader, which has those terms.
+// leading returns the route of a leader, which has those terms. Its waypoints suit the followers, if any of the first few do.
 func (w *work) leading(d *duplex, t *fabric.Terms, ban diverse.Ban) (route.Route, bool) {
 	first, ok := w.find(t, t.Unconstrained, ban)
-	if d.second == nil {
+	if d.second == nil && !d.sold || len(t.Roles) == 0 {
 		return first, ok
 	}
-	second := w.Terms(&d.second.Service)
-	for r, found, tries := first, ok, 0; found && tries < maxRivals; tries++ {
-		waypoints := lawful.WaypointsOf(r)
-		if _, suits := w.by(d.second, second, waypoints, diverse.Ban{}); suits {
+	for r, found, tries, rest := first, ok, 0, ban; found && tries < maxRivals; tries++ {
+		unsuited, is := w.unsuited(d, r)
+		if !is {
 			return r, true
 		}
-		i := slices.IndexFunc(waypoints, func(sw ident.Switch) bool {
-			_, reached := w.find(second, through(d.second.From, []ident.Switch{sw}, d.second.To), diverse.Ban{})
-			return !reached
-		})
-		if i < 0 {
-			break
+		rest.Switches = append(slices.Clip(rest.Switches), uint32(unsuited))
+		r, found = w.find(t, t.Unconstrained, rest)
+	}
+	// It leaves no follower behind for want of room.
+	led := d.leader.waypoints
+	if ok && d.sold && d.leader.works && len(led) > 0 && slices.ContainsFunc(d.members, func(s *service) bool { return s != d.leader && s.works && len(s.waypoints) > 0 && s.joins(s.waypoints) }) {
+		if _, stays := w.trying(nil, nil).by(d.leader, t, led, ban); stays {
+			return w.by(d.leader, t, led, ban)
 		}
-		ban.Switches = append(slices.Clip(ban.Switches), uint32(waypoints[i]))
-		r, found = w.find(t, t.Unconstrained, ban)
 	}
 	return first, ok
+}
+
+// unsuited returns a waypoint of a leader's route, if its followers cannot all take those: for their constraints, or for want of room beside it.
+func (w *work) unsuited(d *duplex, r route.Route) (_ ident.Switch, is bool) {
+	waypoints := lawful.WaypointsOf(r)
+	if len(waypoints) == 0 {
+		return 0, false
+	}
+	taken := w.gains(w.trying(d.leader, nil).demands[0], r)
+	for _, s := range d.followers() {
+		t, trial := w.Terms(&s.Service), w.trying(s, taken)
+		if own, suits := trial.by(s, t, waypoints, diverse.Ban{}); suits {
+			taken = append(taken, w.gains(trial.demands[0], own)...)
+			continue
+		}
+		for _, sw := range waypoints {
+			if _, reached := trial.find(t, through(s.From, []ident.Switch{sw}, s.To), diverse.Ban{}); !reached {
+				return sw, true
+			}
+		}
+		if _, lawful := w.trying(nil, nil).by(s, t, waypoints, diverse.Ban{}); lawful {
+			return waypoints[0], true
+		}
+	}
+	return 0, false
+}
+
+// maxFollowers bounds those with a bandwidth for which a leader looks for room.
+const maxFollowers = 8
+
+// followers returns those that may not be able to take a leader's waypoints.
+func (d *duplex) followers() (some []*service) {
+	for _, s := range d.members {
+		if s != d.leader && s != d.second && d.sold && s.Bandwidth != 0 && s.roles != 0 && !s.paired && !s.barred {
+			some = append(some, s)
+		}
+	}
+	if some = earliest(some, maxFollowers); d.second != nil {
+		some = append(some, d.second)
+	}
+	return some
 }
 
 // by returns the cheapest route within a ban that takes its waypoints from some of the leader's, if those have all its roles.

@@ -1,6 +1,7 @@
 package paths
 
 import (
+	"iter"
 	"math/bits"
 	"time"
 
@@ -43,6 +44,8 @@ const (
 	Paced = 3
 	// Rare is that of one round in eight. Controllers skip those only if they cannot keep up.
 	Rare = 4
+	// Rarest is that of one round in 32, which no controller skips by choice.
+	Rarest = 6
 )
 
 // Rarity is k for about one round in 2^k. Controllers that cannot keep up take the rarer ones.
@@ -54,16 +57,21 @@ func (r Round) span() int { return 1 << (min(max(r.Rarity(), 1), Rare) - 1) }
 // turn counts the rounds of its span.
 func (r Round) turn() uint32 { return uint32(r.Tick / uint64(r.span())) }
 
-// paced returns the ticks whose paced work falls to the round: those after one, up to another.
-func (r Round) paced() (after, last uint64) {
+// window is the ticks whose paced work falls to a round: those after one, up to the last. Those up to own are earlier rounds' too.
+type window struct{ after, own, last uint64 }
+
+// window goes back to the last round that was at least as rare, up to some Rarity. All between may have been skipped, and no round may
+// depend on whether they were. So controllers that skip none look at some things twice, and those that skip lose nothing.
+func (r Round) window(rarest int) window {
 	const between = 1<<(Paced-1) - 1
-	return r.since &^ between, r.Tick &^ between
+	w := window{r.since &^ between, r.since &^ between, r.Tick &^ between}
+	if ticks := uint64(1) << max(0, min(r.Rarity(), rarest)-1); r.Rarity() > Paced {
+		w.after = min(w.after, max(r.Tick&^(ticks-1), ticks)-ticks)
+	}
+	return w
 }
 
-func (r Round) ticks() int {
-	after, last := r.paced()
-	return int(last - after)
-}
+func (w window) ticks() int { return int(w.last - w.after) }
 
 // A period is the ticks over which some work is spread. It is odd, since controllers that are behind decide only
 // every eighth round, or fewer. Nothing is safe or unsafe by one.
@@ -77,17 +85,15 @@ const (
 	allPeriods = 15 * shortPeriod
 )
 
-// phases returns the round's paced ticks, modulo a period.
-func (r Round) phases(p period) (phases []int) {
-	after, last := r.paced()
-	for tick := after + 1; tick <= last; tick++ {
-		phases = append(phases, int(tick%uint64(p)))
+// phases yields the window's ticks modulo a period, and whether each is an earlier round's too.
+func (w window) phases(p period) iter.Seq2[int, bool] {
+	return func(yield func(int, bool) bool) {
+		for tick := w.after + 1; tick <= w.last && yield(int(tick%uint64(p)), tick <= w.own); tick++ {
+		}
 	}
-	return phases
 }
 
-// due reports whether the turn of a number, which comes once in a period, falls in the round.
-func (r Round) due(number uint32, p period) bool {
-	after, last := r.paced()
-	return (last+uint64(p)-uint64(number)%uint64(p))%uint64(p) < last-after
+// due reports whether the turn of a number, which comes once in a period, falls in the window.
+func (w window) due(number uint32, p period) bool {
+	return (w.last+uint64(p)-uint64(number)%uint64(p))%uint64(p) < w.last-w.after
 }

@@ -63,6 +63,8 @@ type verdict struct {
 	// class is that of its chain, if the chain is fresh, and cost what its legs cost.
 	class segment.Class
 	cost  uint64
+	// rerouted is the date of its chain, unless that is the first, as it was laid.
+	rerouted int64
 	// condemned has the rules, and the backups of its class, that its terms forbid.
 	condemned []fabric.Place
 	// waypoints are those of its chain, if it has a reverse.
@@ -206,6 +208,9 @@ func (x *index) judge(s *service) (j judgement) {
 		}
 		if stop.Filter && s.duplex != nil {
 			j.waypoints = append(j.waypoints, stop.Switch)
+		}
+		if c.Serial > 1 || c.Rules[i] != nil && c.Date()-c.Rules[i].Date > grace {
+			j.rerouted = c.Date()
 		}
 		j.whole = j.whole && ok && (!stop.Filter || !x.stations[stop.Switch].unfiltering)
 	}

@@ -12,24 +12,27 @@ import (
 )
 
 const (
-	// shedEvery outlasts a decision's way into the view, so that no overbooking is undone twice.
-	shedEvery period = 21
-	// shedWork is in searches.
-	shedWork = 2048
+	// shedWork is in searches. A storm leaves stormShedWork.
+	shedWork, stormShedWork = 2048, 256
 	// overbooking is how long a path that does not fit goes on after it has changed. Most failures are over by then.
 	overbooking = int64(30 * time.Second / time.Microsecond)
 	// atOnce is how far apart two paths may have come to a lane, and count as having come together. It covers the boot of a first switch.
 	atOnce = rebooting
 )
 
+// sheds holds for one round in 16. That outlasts a decision's way into the view, so that no overbooking is undone twice.
+func (r Round) sheds() bool { return r.Rarity() > Rare }
+
 // shed undoes overbooking. The services of a lane move if they can. In the end those stop that cannot, and do not fit beside the earlier ones.
 func (w *work) shed() {
-	if len(w.over) == 0 || !w.calm || !w.due(0, shedEvery) {
+	if len(w.over) == 0 || !w.sheds() {
 		return
 	}
 	lanes, gone := slices.Sorted(maps.Keys(w.over)), set[*service](nil)
 	start := int(uint64(uint32(w.Tick)*golden) * uint64(len(lanes)) >> 32)
-	w.searches = shedWork
+	if w.searches = shedWork; w.stormy {
+		w.searches = stormShedWork
+	}
 	for i := 0; i < len(lanes) && w.searches > 0; i++ {
 		w.searches--
 		w.relieve(lanes[(start+i)%len(lanes)], &gone)
@@ -62,7 +65,7 @@ func (w *work) relieve(lane fabric.Lane, gone *set[*service]) {
 	}
 	tried, unmoved := 0, 0
 	for ; tried < len(users) && excess > 0 && unmoved < room.MaxUnmoved; tried++ {
-		if w.searches <= 0 {
+		if w.searches <= 0 && unmoved < tried {
 			return
 		} else if steps := w.movingOff(users[tried].service, lane); steps != nil {
 			leave(users[tried], steps)
@@ -83,7 +86,7 @@ func (w *work) relieve(lane fabric.Lane, gone *set[*service]) {
 				steps = w.movingOff(u.service, lane)
 			}
 			if steps == nil {
-				steps = w.parking(w.book(u.service), w.refusalAt(u.service, lane))
+				steps = w.parking(w.book(u.service), 0, w.refusalAt(u.service, lane))
 			}
 			leave(u, steps)
 		}

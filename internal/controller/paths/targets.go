@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
+	"github.com/cairn-sdn/cairn/internal/state/room"
 	"github.com/cairn-sdn/cairn/internal/state/route"
 )
 
@@ -62,9 +63,10 @@ func (p *pair) restarts() (targets [2]*route.Route) {
 	if joint && !p.clashes(0, *both[0]) && !p.clashes(1, *both[1]) {
 		return both
 	}
-	// The first by name comes first, until it has had its time. They then take turns, since either's switches may install nothing.
+	// The one that has just lost its path comes first, or else the first by name, until it has had its time. They then take turns,
+	// since either's switches may install nothing.
 	order, turn := [2]int{0, 1}, p.now/turnTaking%2
-	if p.yields(0) || !p.yields(1) && turn == 1 && p.overdue(p.sides[0]) {
+	if p.yields(0) || !p.yields(1) && p.overdue(p.sides[0]) && (turn == 1 || !p.overdue(p.sides[1])) {
 		order = [2]int{1, 0}
 	}
 	for _, i := range order {
@@ -115,7 +117,13 @@ func (p *pair) jointly() (targets [2]*route.Route, ok bool) {
 	}
 	search := lawful.PairOf(p.plan, p.sides[0].Service, p.sides[1].Service, p.soundRoute)
 	search.Hasty = p.hasty
-	routes, ok, _ := search.Find()
+	var demands [2]*room.Demand
+	for i, s := range p.sides {
+		if d := p.demandFor(s.Terms); d != nil {
+			demands[i] = &d.Demand
+		}
+	}
+	routes, ok := room.Jointly(demands, search)
 	return [2]*route.Route{&routes[0], &routes[1]}, ok
 }
 

@@ -38,9 +38,9 @@ func (w *work) visit(s *service) []step {
 	return steps
 }
 
-// timeless reports whether a service has no rule that could come to be overdue.
+// timeless reports whether a service has no rule that could come to be overdue, and no reverse whose room bears on its waypoints.
 func (s *service) timeless() bool {
-	return !s.unfinished && !s.retired && (s.whole || !s.held.several())
+	return !s.unfinished && !s.retired && (s.whole || !s.held.several()) && (s.duplex == nil || !s.duplex.sold || s.roles == 0)
 }
 
 func (w *work) next(b *book) []step {
@@ -201,9 +201,10 @@ func (w *work) entering(b *book, steps []step) []step {
 }
 
 // parking returns the steps that have an ingress send a service's packets nowhere, and retire all its chains.
-func (w *work) parking(b *book, refused segment.Refusal) []step {
+// A serial under the highest says that the service has given up a chain. See pair.overdue.
+func (w *work) parking(b *book, serial uint64, refused segment.Refusal) []step {
 	s := b.service
-	c := segment.Chain{From: s.claim().Circuit, Stops: []segment.Stop{{Switch: s.From}, {Switch: s.To}}, Terms: b.Digest}
+	c := segment.Chain{From: s.claim().Circuit, Stops: []segment.Stop{{Switch: s.From}, {Switch: s.To}}, Serial: serial, Terms: b.Digest}
 	r := b.Rule(&c, 0, segment.Hops{segment.Nowhere})
 	r.Send.Class, r.Retired, r.Refused = segment.Unprotected, b.highest, refused
 	first, _ := w.setting(s.From, r.Entry())

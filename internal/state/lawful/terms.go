@@ -120,14 +120,7 @@ func (t Terms) evades(switches []uint32) bool {
 }
 
 // Via returns the roles of the policy between two regions, if they have one.
-func Via(p *plan.Plan, from, to string) plan.Role {
-	for _, policy := range p.Policies() {
-		if policy.FromRegion == from && policy.ToRegion == to {
-			return policy.Via
-		}
-	}
-	return ""
-}
+func Via(p *plan.Plan, from, to string) plan.Role { return p.Via(from, to) }
 
 // Policy returns the roles that a service's packets must pass.
 func Policy(p *plan.Plan, s *plan.Service) plan.Role {

@@ -13,9 +13,7 @@ import (
 // undercuts reports whether a way between two regions can meet their policy, and still evade that from some other region.
 func undercuts(p *plan.Plan, from, to string) bool {
 	own := Via(p, from, to)
-	return slices.ContainsFunc(p.Policies(), func(other plan.Policy) bool {
-		return other.ToRegion == to && other.Via != own && !meets(own.List(), other.Via)
-	})
+	return slices.ContainsFunc(p.ViasInto(to), func(other plan.Role) bool { return other != own && !meets(own.List(), other) })
 }
 
 // TakesTransit reports whether an application's service would do so at its first port or at the hand-over, with no leave.

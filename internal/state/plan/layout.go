@@ -11,10 +11,13 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/route"
 )
 
-// layout caches Layout, among plans that are sure to have the same.
+// layout caches Layout and ViasInto, among plans that are sure to have the same.
 type layout struct {
 	once sync.Once
 	hash ident.Hash
+
+	listing sync.Once
+	into    map[string][]Role
 }
 
 // Layout returns a hash of all that Topology depends on, so that the work of preparing route

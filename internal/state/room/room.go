@@ -14,13 +14,39 @@ import (
 )
 
 const (
-	// StrictTries bounds the searches by which a service that must fit gets round full links.
+	// StrictTries bounds the searches by which one route of a service that must fit gets round full links.
 	StrictTries = 64
 	// LenientTries is the same for one that may overbook.
 	LenientTries = 4
+	// pairTries is the same for all the routes of one thorough search for a pair.
+	pairTries = 8 * StrictTries
 	// MaxUnmoved bounds the services of an overbooked lane that find no other path, before the latest are stopped.
 	MaxUnmoved = 8
 )
+
+// Jointly runs a search for a pair of routes, which looks for each of them hundreds of times. Past a bound those no longer get round full links.
+// The demands, of which either may be nil, have their Tries again afterwards.
+func Jointly(demands [2]*Demand, pair *diverse.Pair) (routes [2]route.Route, ok bool) {
+	left := pairTries
+	if pair.Hasty {
+		left = 2 * StrictTries
+	}
+	bounded := *pair
+	for i, d := range demands {
+		if d == nil {
+			continue
+		}
+		bounded.Sides[i].Find = func(ban diverse.Ban) (route.Route, bool) {
+			tries, before := d.Tries, d.Searches
+			d.Tries = max(0, min(tries, left))
+			r, ok := pair.Sides[i].Find(ban)
+			d.Tries, left = tries, left-(d.Searches-before)
+			return r, ok
+		}
+	}
+	routes, ok, _ = bounded.Find()
+	return routes, ok
+}
 
 // Demand is the bandwidth to find for a service, and what came of that.
 type Demand struct {
@@ -29,7 +55,7 @@ type Demand struct {
 	Lenient bool
 	// Worth, unless 0, is the cost of its present path, which another must beat.
 	Worth uint64
-	// Searches counts those for a way round, of which it may make Tries.
+	// Searches counts those for a way round. Each route may take Tries of them, however many were looked for before it.
 	Searches, Tries int
 	// Full is the first lane that was in the way, if it Met one.
 	Full fabric.Lane
@@ -46,6 +72,9 @@ type Search struct {
 	Cheapest func(lawful.Searcher, diverse.Ban) (route.Route, bool)
 	// AsGood reports whether a link can stand in for a parallel one.
 	AsGood func(link, other uint32) bool
+
+	// most is the count of Searches at which it gives up.
+	most int
 }
 
 // Lanes returns those with a capacity that a route takes, once for each time. A line takes its links both ways.
@@ -79,8 +108,9 @@ func (s Search) Find(search lawful.Searcher, ban diverse.Ban) (route.Route, bool
 	if !ok {
 		return first, false
 	}
+	s.most = s.Searches + s.Tries
 	r, ok := s.roomy(first, search, ban)
-	if !ok && !s.Lenient && s.Worth == 0 && len(first.Waypoints()) > 0 {
+	if !ok && !s.Lenient && s.Worth == 0 && s.Tries > 0 && len(first.Waypoints()) > 0 {
 		r, ok = s.legByLeg(first, ban)
 	}
 	if !ok && s.Lenient {
@@ -113,7 +143,7 @@ func (s Search) roomy(r route.Route, search lawful.Searcher, ban diverse.Ban) (r
 		if !s.Met {
 			s.Full, s.Met = first, true
 		}
-		if s.Searches >= s.Tries {
+		if s.Searches >= s.most {
 			break
 		}
 		slices.Reverse(lanes)

@@ -52,9 +52,12 @@ func (p *Pair) ducts(link uint32) []string {
 // Beside returns all that one side must do without while the other takes a route.
 func (p *Pair) Beside(r route.Route) (ban Ban) {
 	ban.Switches = slices.DeleteFunc(slices.Clone(r.Switches), func(sw uint32) bool { return p.ends(0, sw) && p.ends(1, sw) })
+	var banned []string
 	for _, link := range r.Links {
 		for _, duct := range p.ducts(link) {
-			ban.Links = append(ban.Links, p.Plan.LinksIn(duct)...)
+			if !slices.Contains(banned, duct) {
+				banned, ban.Links = append(banned, duct), append(ban.Links, p.Plan.LinksIn(duct)...)
+			}
 		}
 		if risk := p.Plan.Risk(link); !slices.Contains(ban.Switches, uint32(risk.A)) && !slices.Contains(ban.Switches, uint32(risk.B)) {
 			for _, parallel := range p.Plan.LinksOf(risk.A) {
