@@ -1,13 +1,13 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
@@ -27,11 +27,11 @@ type writer struct {
 	agent *agent.Agent
 	ports []agent.Port
 	wires map[string]func(frame []byte)
-	// saved counts the flows that it holds receipts for, and highest is the last of them.
-	saved, highest atomic.Int64
 
 	mu    sync.Mutex
 	flows []*pb.Flow
+	// saved lists the flows that it holds receipts for.
+	saved []uint32
 	// troubled lists the controllers that it has had a problem with.
 	troubled []agent.Controller
 }
@@ -46,8 +46,39 @@ func (w *writer) Flows() iter.Seq[*pb.Flow] {
 }
 
 func (w *writer) Certified(tag agent.Tag, _ uint64) {
-	w.saved.Add(1)
-	w.highest.Store(max(w.highest.Load(), int64(tag)))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.saved = append(w.saved, uint32(tag))
+}
+
+func (w *writer) receipts() []uint32 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Clip(w.saved)
+}
+
+// due lists the flows that the view must have: those with receipts, and all before them.
+// A thief's boot voids the reports on their way, which are then signed again after later ones, so a robbed switch may have gaps.
+func (r *Rig) due(w *writer) []uint32 {
+	saved := w.receipts()
+	if len(saved) == 0 || r.Robbed && w.name == "w1" {
+		return saved
+	}
+	all := make([]uint32, slices.Max(saved))
+	for i := range all {
+		all[i] = uint32(i + 1)
+	}
+	return all
+}
+
+// lacks returns an error unless the flows, which are in order, include all that are due.
+func lacks[F interface{ GetPriority() uint32 }](flows []F, due []uint32) error {
+	for _, n := range due {
+		if _, has := slices.BinarySearchFunc(flows, n, func(f F, n uint32) int { return cmp.Compare(f.GetPriority(), n) }); !has {
+			return fmt.Errorf("flow %d of the %d that are due is not among the %d", n, len(due), len(flows))
+		}
+	}
+	return nil
 }
 
 func (w *writer) Problem(with agent.Controller, _ error) {
@@ -114,7 +145,7 @@ func (r *Rig) AwaitSaved() {
 	}
 	for i, w := range r.writers {
 		r.Until(func() error {
-			if saved := w.saved.Load(); saved < goals[i] {
+			if saved := int64(len(w.receipts())); saved < goals[i] {
 				return fmt.Errorf("%s has receipts for %d of %d flows", w.name, saved, goals[i])
 			}
 			return nil
@@ -136,14 +167,14 @@ func (r *Rig) Troubled(by agent.Controller) bool {
 func (r *Rig) CheckSaved(names ...string) {
 	r.t.Helper()
 	for _, w := range r.writers {
-		saved := w.highest.Load()
+		due := r.due(w)
 		for _, name := range names {
 			r.Until(func() error {
 				flows, _, err := r.Client.Flows(r.t.Context(), w.name, client.From(name))
-				if err == nil && saved > 0 && (int64(len(flows)) < saved || int64(flows[saved-1].Priority) != saved) {
-					err = fmt.Errorf("%s shows %d flows of %s, which has receipts up to %d", name, len(flows), w.name, saved)
+				if err = cmp.Or(err, lacks(flows, due)); err != nil {
+					return fmt.Errorf("%s, of %s: %w", name, w.name, err)
 				}
-				return err
+				return nil
 			})
 		}
 	}
@@ -182,9 +213,9 @@ func (r *Rig) CheckReceipts(v *view.View) {
 	r.t.Helper()
 	for _, w := range r.writers {
 		id, _ := v.Plan().Named(w.name)
-		flows := slices.Collect(v.Flows(id))
-		if saved := w.highest.Load(); saved == 0 || int64(len(flows)) < saved || int64(flows[saved-1].Priority) != saved {
-			r.t.Fatalf("version %d holds %d flows of %s, which has receipts up to %d", v.Version(), len(flows), w.name, saved)
+		due := r.due(w)
+		if err := lacks(slices.Collect(v.Flows(id)), due); err != nil || len(due) == 0 {
+			r.t.Fatalf("version %d, of %s, which has %d receipts: %v", v.Version(), w.name, len(due), err)
 		}
 	}
 }
