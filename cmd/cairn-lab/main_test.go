@@ -98,14 +98,7 @@ func (b bench) judge(args ...string) {
 // under no fault, and a reader rightly gives up on those that are starved.
 func (b bench) safe(r result.Result) bool {
 	b.Helper()
-	b.machine.Saw(time.Duration(r.Harness.Lag.Max * float64(time.Millisecond)))
-	r.Violations = slices.DeleteFunc(slices.Clone(r.Violations), func(v string) bool {
-		timed := strings.HasPrefix(v, string(check.Staleness)+": ")
-		if timed {
-			b.machine.Errorf("%s", v)
-		}
-		return timed
-	})
+	r.Violations = b.machine.JudgeTimed(r.Violations, check.StaleSpan)
 	return r.Safe()
 }
 

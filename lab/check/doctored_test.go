@@ -404,6 +404,11 @@ func (d *drill) copied() *history.Copied {
 
 func expectViolation(t *testing.T, report *check.Report, rule check.Rule, says string) {
 	t.Helper()
+	for _, v := range report.Violations {
+		if from, to, timed := check.StaleSpan(v); timed != strings.HasPrefix(v, string(check.Staleness)+": ") || to.Before(from) {
+			t.Errorf("%q is timed: %v, from %v to %v", v, timed, from, to)
+		}
+	}
 	if !slices.ContainsFunc(report.Violations, func(v string) bool { return strings.HasPrefix(v, string(rule)+": ") && strings.Contains(v, says) }) {
 		t.Errorf("want a violation of %q that says %q; got %q", rule, says, report.Violations)
 	}

@@ -1,8 +1,10 @@
 package check
 
 import (
+	"fmt"
 	"math"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/cairn-sdn/cairn/lab/check/history"
@@ -43,9 +45,21 @@ func (c *checker) checkStale(read *history.Read, returned int64, versions map[st
 		return
 	}
 	if c.count("stale answers with a known best", 1); read.Version < least {
-		c.violate(Staleness, "%s is stale, but the %d honest controllers in reach had all shown version %d since before it was asked; it took %d ms",
-			describe(read), inReach, least, (returned-read.Asked)/1000)
+		c.violate(Staleness, "%s is stale, but the %d honest controllers in reach had all shown version %d since before it was asked; "+readSpan,
+			describe(read), inReach, least, (returned-read.Asked)/1000, read.Asked)
 	}
+}
+
+const readSpan = "it took %d ms from Unix time %d µs"
+
+// StaleSpan returns when the read was under way, if a violation is of the rule on stale answers. A stall of the machine can break that rule.
+func StaleSpan(violation string) (from, to time.Time, is bool) {
+	_, span, _ := strings.Cut(violation, "; ")
+	var took, asked int64
+	if _, err := fmt.Sscanf(span, readSpan, &took, &asked); err != nil || !strings.HasPrefix(violation, string(Staleness)+": ") {
+		return from, to, false
+	}
+	return time.UnixMicro(asked), time.UnixMicro(asked + 1000*took), true
 }
 
 // sound reports whether a controller was under no fault from one time to another, nor just out of a cut.

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/lab/check"
 	"github.com/cairn-sdn/cairn/lab/check/result"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -41,6 +42,7 @@ func TestUpgradeAndGoBackUnderLoadWithALiar(t *testing.T) {
 	u.must(os.WriteFile(filepath.Join(u.Dir, "net/faults.csv"), []byte(faults), 0o644))
 
 	// The exit status also tells of latency, which is left to the benchmarks.
+	machine := starved.Watch(t)
 	out, _ := u.command("cairn-lab drill net --out out --writes 20 --applications 3 --mirror --patience 3m --upgrade-from " + filepath.Join(u.source, "bin/cairn-lab")).CombinedOutput()
 	var r result.Result
 	text, _ := os.ReadFile(filepath.Join(u.Dir, "out/result.json"))
@@ -48,7 +50,7 @@ func TestUpgradeAndGoBackUnderLoadWithALiar(t *testing.T) {
 	if json.Unmarshal(text, &r) != nil || finalized == nil {
 		t.Fatalf("the drill did not get through the upgrade:\n%s", out)
 	}
-	r.Violations = slices.DeleteFunc(r.Violations, func(v string) bool { return strings.HasPrefix(v, string(check.Staleness)+": ") }) // That rule is timed too.
+	r.Violations = machine.JudgeTimed(r.Violations, check.StaleSpan)
 	if !r.Safe() || r.Updates.Lost > 0 || len(r.Outages) > 0 || len(r.CatchUpS) != 3*7 || !slices.Equal(r.Convicted, []string{"c4"}) || r.Writes.Applied == 0 {
 		t.Fatalf("%s\n%s", out, strings.Join(r.Violations, "\n"))
 	}
@@ -72,13 +74,13 @@ func TestUpgradeOneControllerAtATime(t *testing.T) {
 	u.convictAndPardon()
 
 	u.roll(present, "c1", "c2")
-	u.await("cairnctl upgrade status", `(?s)under rules version 3.*c3 .*not upgraded.*c2 .* 4 +ready.*MIRROR.* 3 +NOT READY`)
-	u.await("cairnctl upgrade finalize --force", "at most 1 of the controllers may be left behind")
+	u.await("cairnctl upgrade status", fmt.Sprintf(`(?s)under rules version %d.*c3 .*not upgraded.*c2 .* %d +ready.*MIRROR.* %[1]d +NOT READY`, u.rules(), evidence.CurrentRules))
+	u.awaitRefusal("cairnctl upgrade finalize --force", "at most 1 of the controllers may be left behind")
 	u.refused("cairnctl plan check finalize", "no such file")
 
 	// This release pardons, recovers and backs up, and the last one reads all that it has written.
 	u.roll(present, "c3", "c4")
-	u.await("cairnctl upgrade finalize", "these mirrors cannot follow")
+	u.awaitRefusal("cairnctl upgrade finalize", "these mirrors cannot follow")
 	u.rollMirror(present)
 	u.rekey("c2")
 	u.recoverFromALoss()
@@ -94,20 +96,21 @@ func TestUpgradeOneControllerAtATime(t *testing.T) {
 	u.wantSameRows("before/flows.csv", "after/flows.csv")
 	u.restore("c3", "nightly")
 	u.programs = present
-	u.await("cairnctl plan apply finalize --force", "at most 1 of the controllers may be left behind")
+	u.awaitRefusal("cairnctl plan apply finalize --force", "at most 1 of the controllers may be left behind")
 
 	// One controller and the mirror are left behind.
+	tooOld := fmt.Sprint("knows only up to ", u.rules())
 	u.roll(present, "c1", "c2", "c3")
-	u.await("cairnctl plan apply finalize", `(?s)these mirrors cannot follow.*c5 \(not upgraded\).*pass --force`)
+	u.awaitRefusal("cairnctl plan apply finalize", `(?s)these mirrors cannot follow.*c5 \(not upgraded\).*pass --force`)
 	u.await("cairnctl plan apply finalize --force", "is certified")
-	u.await("cairnctl status", `(?s)3 of 4 controllers.*c5 .*halted.*knows only up to 3`)
+	u.await("cairnctl status", "(?s)3 of 4 controllers.*c5 .*halted.*"+tooOld)
 	u.saveFlow()
 	u.awaitLog("mirror", "tagging reads stale")
-	u.await("cairnctl upgrade finalize again", "nothing to finalize")
+	u.awaitRefusal("cairnctl upgrade finalize again", "nothing to finalize")
 	u.programs = earlier
 	u.await("cairnctl route a b --linearizable", "fresh\ncost 10")
 	u.stop("c3")
-	u.refused("cairn controller --config c3/cairn.toml", "knows only up to 3")
+	u.refused("cairn controller --config c3/cairn.toml", tooOld)
 	u.programs = present
 	u.controllers("c3")
 	u.stop("c5")
@@ -138,10 +141,31 @@ func TestUpgradeOneControllerAtATime(t *testing.T) {
 	u.signAndApply([]string{"c1"}, newcomers)
 	u.controllers("c1", "c6", "c7", "c8")
 	u.awaitVoting()
-	u.await("cairnctl upgrade status", "under rules version 3")
+	u.await("cairnctl upgrade status", fmt.Sprint("under rules version ", u.rules()))
 	u.finalize()
 	u.saveFlow()
 	u.await("cairnctl route a b --mirror "+u.mirror, "fresh\ncost 10")
+}
+
+// rules returns the latest that the earlier release knows.
+func (u *upgrade) rules() int {
+	source := must.Get(os.ReadFile(filepath.Join(u.source, "internal/signed/evidence/rules.go")))
+	return must.Get(strconv.Atoi(string(regexp.MustCompile(`CurrentRules = Rules(\d+)`).FindSubmatch(source)[1])))
+}
+
+// awaitRefusal repeats a command until it gives that reason, as a stall may give it another. It must fail every time.
+func (u *upgrade) awaitRefusal(line, pattern string) {
+	u.t.Helper()
+	must.Eventually(u.t, func() error {
+		out, err := u.command(line).CombinedOutput()
+		if err == nil {
+			u.t.Fatalf("%s: want a refusal, got success: %s", line, out)
+		}
+		if !regexp.MustCompile(pattern).Match(out) {
+			return fmt.Errorf("%s: want a refusal with %q, got %s", line, pattern, out)
+		}
+		return nil
+	})
 }
 
 func (u *upgrade) rollMirror(programs string) {

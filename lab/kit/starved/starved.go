@@ -1,5 +1,5 @@
 // Package starved is for claims that need real time, which a machine that stalls can break by itself.
-// Such a run is not judged: it neither fails nor passes.
+// Such a test is skipped as not judged, and the CI plays it again on cores of its own.
 package starved
 
 import (
@@ -50,14 +50,14 @@ func Watch(tb testing.TB) *Machine {
 			time.Sleep(beat)
 			_, _ = file.WriteAt([]byte{1}, 0) // Only the time that these take matters.
 			_ = file.Sync()
-			m.Saw(time.Since(due))
+			m.saw(time.Since(due))
 		}
 	}()
 	return m
 }
 
-// Saw tells of a wait for the machine that something else has measured.
-func (m *Machine) Saw(wait time.Duration) {
+// saw notes a wait for the machine that has just ended.
+func (m *Machine) saw(wait time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if wait > stall {
@@ -95,6 +95,18 @@ func (m *Machine) ErrorfDuring(from, to time.Time, format string, args ...any) {
 	default:
 		m.tb.Errorf("%s", what)
 	}
+}
+
+// JudgeTimed calls ErrorfDuring for each violation that has a span, and returns the others.
+func (m *Machine) JudgeTimed(violations []string, span func(string) (from, to time.Time, timed bool)) []string {
+	m.tb.Helper()
+	return slices.DeleteFunc(slices.Clone(violations), func(v string) bool {
+		from, to, timed := span(v)
+		if timed {
+			m.ErrorfDuring(from, to, "%s", v)
+		}
+		return timed
+	})
 }
 
 // NotJudged has the test end as skipped, if nothing fails.

@@ -21,8 +21,8 @@ func TestABrokenClaimFailsUnlessTheMachineStalledAndNeverPasses(t *testing.T) {
 	for wait, judged := range map[time.Duration]bool{0: true, stall: true, stall + 1: false} {
 		var v verdict
 		m := &Machine{tb: &v}
-		m.Saw(wait)
-		m.Saw(0)
+		m.saw(wait)
+		m.saw(0)
 		if m.Errorf("late"); v.failed != judged || v.skipped == judged {
 			t.Errorf("after a wait of %v: %+v", wait, v)
 		}
