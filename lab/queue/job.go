@@ -71,10 +71,10 @@ func (j job) niceness() int {
 
 // limit is when a job is taken to hang.
 func (j job) limit() time.Duration {
-	switch {
-	case j.kind == script:
+	switch j.kind {
+	case script:
 		return max(10*time.Minute, 3*j.length)
-	case j.kind == hunt:
+	case hunt:
 		return 20 * time.Minute
 	}
 	return 45 * time.Minute
