@@ -1,11 +1,13 @@
 package rescue
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 )
 
@@ -22,7 +24,7 @@ func SaveBackup(disk vfs.FS, path string, backup snapshot.Snapshot) error {
 	if err := CheckBackup(backup); err != nil {
 		return err
 	}
-	if err := checkReplaceable(disk, path, backup); err != nil {
+	if err := cmp.Or(store.RefuseVital(disk, path), checkReplaceable(disk, path, backup)); err != nil {
 		return err
 	}
 	fresh := path + newSuffix

@@ -153,6 +153,19 @@ func TestANightlyBackupReplacesOnlyAnOlderBackup(t *testing.T) {
 	expect(t, "inspect nightly", "member 1")
 }
 
+func TestNoBackupOrEvidenceTakesTheNameOfADataFoldersOwnFile(t *testing.T) {
+	trial(t)
+	for _, path := range []string{"c1/data/seal", "c1/data/snapshot.b", "c2/data/seal.tmp"} {
+		expect(t, "backup c1 "+path, "!needs that name")
+		expect(t, "recover seal c1 "+path+" --for any", "!needs that name")
+		if _, err := os.Stat(path); err == nil {
+			t.Errorf("%s is written", path)
+		}
+	}
+	expect(t, "backup c1 c1/data/nightly", "?version  1")
+	expect(t, "backup c1 snapshot", "?version  1")
+}
+
 func TestAnOperatorSignsOneOrderForAnEpoch(t *testing.T) {
 	trial(t)
 	const key = " --key operators/operator1.key"

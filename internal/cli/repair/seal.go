@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 )
 
@@ -59,7 +61,7 @@ func sealCommand() *cobra.Command {
 	name := cmd.Flags().String("for", "", "the `NAME` that 'recover begin' printed")
 	_ = cmd.MarkFlagRequired("for") // The flag exists.
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := config.RefuseExisting(args[1]); err != nil {
+		if err := cmp.Or(config.RefuseExisting(args[1]), store.RefuseVital(disk, args[1])); err != nil {
 			return err
 		}
 		c, err := locateToChange(args[0])

@@ -28,6 +28,15 @@ func Vital(name string) bool {
 	return segment || slices.Contains([]string{ownerFile, lockFile, sealFile, snapshotFile, snapshotFile + ".a", snapshotFile + ".b"}, name)
 }
 
+// RefuseVital fails if a path is that of a vital file in a data folder, whether or not the file is there yet.
+func RefuseVital(disk vfs.FS, path string) error {
+	dir, name := filepath.Split(path)
+	if _, err := disk.Stamp(filepath.Join(dir, ownerFile)); err == nil && Vital(name) {
+		return fmt.Errorf("%s is in a controller's data folder, which needs that name for a file of its own; choose another", path)
+	}
+	return nil
+}
+
 // The owner file is one line of text, and then that line's CRC-32 on a second.
 const (
 	// A folder of format 1 differs only in that its release may open it. It gets the present format when it is opened.
