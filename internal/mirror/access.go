@@ -41,9 +41,22 @@ func newAccess(m *Mirror) *access {
 	return a
 }
 
-var errUnlisted = errors.New("the plan does not list the caller's key as a reader's")
+var (
+	errUnlisted = errors.New("the plan does not list the caller's key as a reader's")
+	errNoPlan   = errors.New("this mirror has no version of the view yet, and so cannot tell who may read; its /readyz says why")
+	errNoToken  = errors.New("this mirror needs a token")
+)
 
-var errNoToken = errors.New("this mirror needs a token")
+// admit goes by a certified version's plan, and never by the founding one, whose keys may since have been removed.
+func (a *access) admit(reader transport.Key) error {
+	switch v := a.ring.Latest(); {
+	case v == nil:
+		return errNoPlan
+	case !v.View.Plan().MayRead(reader):
+		return errUnlisted
+	}
+	return nil
+}
 
 // guard refuses the other callers. A browser then asks for a password, which is the token.
 func (a *access) guard(next http.Handler) http.Handler {
@@ -60,7 +73,7 @@ func (a *access) guard(next http.Handler) http.Handler {
 			return
 		}
 		next.ServeHTTP(web.Rechecking(w, r, func() error {
-			if a.ring.Plan().MayRead(reader) {
+			if a.admit(reader) == nil {
 				return nil
 			}
 			refusal := unauthenticated(errUnlisted)
@@ -73,7 +86,7 @@ func (a *access) guard(next http.Handler) http.Handler {
 // challenges returns the headers of a refusal, by RFC 9110 and RFC 6750.
 func (a *access) challenges(r *http.Request, cause error) http.Header {
 	h := http.Header{remote.KeyHeader: {a.key.String()}, remote.ChallengeHeader: {a.challenge.String()}}
-	if r.Header.Get("Sec-Fetch-Dest") != "empty" { // A prompt would keep the refusal from the console's script.
+	if r.Header.Get("Sec-Fetch-Dest") != "empty" && !errors.Is(cause, errNoPlan) { // A prompt would hide the refusal from the console's script, or from its user.
 		h.Add("WWW-Authenticate", `Basic realm="Cairn"`)
 	}
 	if errors.Is(cause, errNoToken) {
@@ -81,14 +94,14 @@ func (a *access) challenges(r *http.Request, cause error) http.Header {
 	} else {
 		h.Add("WWW-Authenticate", `Bearer realm="Cairn", error="invalid_token"`)
 	}
-	if errors.Is(cause, errUnlisted) && !a.ring.FreshUntil().After(time.Time{}) { // Its first plan may be older than the key.
+	if errors.Is(cause, errNoPlan) || errors.Is(cause, errUnlisted) && !a.ring.FreshUntil().After(time.Time{}) { // Its first plan may be older than the key.
 		h.Set("Retry-After", "1")
 	}
 	return h
 }
 
 func unauthenticated(cause error) *connect.Error {
-	if !errors.Is(cause, errUnlisted) {
+	if !errors.Is(cause, errUnlisted) && !errors.Is(cause, errNoPlan) {
 		cause = fmt.Errorf("%w; run `cairnctl token`, and give that as the password or the bearer token", cause)
 	}
 	return connect.NewError(connect.CodeUnauthenticated, cause)
@@ -134,14 +147,11 @@ func (a *access) checkOf(r *http.Request) check {
 	key, proved := provedKey(r)
 	_, password, _ := r.BasicAuth()
 	text := cmp.Or(r.Header.Get(remote.TokenHeader), password, bearerToken(r))
-	return func() (_ transport.Key, err error) {
-		grant := token.Grant{Reader: key}
-		if !proved {
-			grant, err = a.grantOf(text)
+	return func() (transport.Key, error) {
+		if proved {
+			return key, a.admit(key)
 		}
-		if err == nil && !a.ring.Plan().MayRead(grant.Reader) {
-			err = errUnlisted
-		}
+		grant, err := a.grantOf(text)
 		return grant.Reader, err
 	}
 }
@@ -158,10 +168,10 @@ func (a *access) grantOf(text string) (token.Grant, error) {
 			return grant, err
 		}
 	}
-	switch {
-	case !a.ring.Plan().MayRead(grant.Reader): // A stranger's tokens take no room.
-		return grant, errUnlisted
-	case time.Now().After(grant.Until):
+	if err := a.admit(grant.Reader); err != nil { // A stranger's tokens take no room.
+		return grant, err
+	}
+	if time.Now().After(grant.Until) {
 		return grant, fmt.Errorf("by the mirror's clock the token ran out at %s", grant.Until.UTC().Format(time.RFC3339))
 	}
 	a.mu.Lock()

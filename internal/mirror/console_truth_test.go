@@ -214,17 +214,17 @@ func TestTheConsoleShowsNoZeroForWhatItDoesNotKnow(t *testing.T) {
 
 func TestTheConsoleOfAMirrorWithNoVersion(t *testing.T) {
 	cluster, b := sample(t), newBrowser(t)
+	p := newProxy(t, follow(t, cluster, false))
+	b.open(p.address, "#from=w&to=e&switch=hub")
+	b.sees("route", "Cost 8")
 	for _, s := range cluster.Servers {
 		s.Stop()
 	}
-	m := start(t, filepath.Dir(cluster.Config), false)
-	must.Pass(t, chromedp.Do(b.ctx, chromedp.Navigate("http://"+m.unlocked()+"/#from=w&to=e&switch=hub")))
-	b.sees("switches", "[5]")
-	for _, id := range []string{"usable", "cut", "dead", "version"} {
-		b.sees(id, "[–]")
-	}
-	b.sees("route", "no certified version")
-	b.sees("switch-facts", "no certified version")
+	p.mirror.Store(start(t, filepath.Dir(cluster.Config), false))
+	b.sees("banner", "Stale.", "no version of the view yet", "It keeps trying.")
+	b.sees("margin", "Margin not known")
+	must.Pass(t, chromedp.Do(b.ctx, chromedp.Reload()))
+	b.await(`document.body.innerText`, "no version of the view yet")
 }
 
 func TestTheRouteCardAnswersOnlyThePairInItsBoxes(t *testing.T) {

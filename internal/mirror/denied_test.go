@@ -8,6 +8,9 @@ import (
 	"iter"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -137,6 +140,30 @@ func TestAWatchOutlastsAMirrorThatHasYetToLearnOfItsKey(t *testing.T) {
 	must.Await(t, "its refusal is final", func() bool { return remote.Denied(refusal()) })
 }
 
+func TestAMirrorWithNoVersionTakesNoKeyOfTheFoundingPlan(t *testing.T) {
+	t.Parallel()
+	c := cluster{rig.New(t, 4), t, map[string]func() error{}, false}
+	m := start(t, c.Dir, false)
+	for _, page := range []string{"/console/chart", "/console/state"} {
+		if status, body := m.get(page); status != http.StatusUnauthorized || !strings.Contains(body, "cannot tell who may read") {
+			t.Errorf("%s gives %d: %s", page, status, body)
+		}
+	}
+	if _, err := m.Version(t.Context()); err == nil || errors.Is(err, client.ErrDenied) {
+		t.Errorf("a reader gets %v", err)
+	}
+	c.start(c.Names...)
+	m.await(1, false)
+}
+
+func TestAClustersIdMayBeInCapitals(t *testing.T) {
+	cluster := sample(t)
+	id := strings.ToUpper(cluster.Head.View.Plan().Cluster().String())
+	if status, body := follow(t, cluster, false).get("/console/chart", remote.ClusterHeader, id); status != http.StatusOK {
+		t.Errorf("it gives %d: %s", status, body)
+	}
+}
+
 func TestAWatchWhoseTokenRunsOutSaysSo(t *testing.T) {
 	cluster := sample(t)
 	m := follow(t, cluster, false)
@@ -176,6 +203,19 @@ func TestAMirrorFollowsTheRulesOfHTTP(t *testing.T) {
 			t.Errorf("%q gets %d and %q", c.headers, response.StatusCode, got)
 		}
 		must.Pass(t, errors.Join(response.Body.Close(), conn.Close()))
+	}
+}
+
+func TestATokenForAnUnlistedNameSaysWhichSettingLacksIt(t *testing.T) {
+	m := follow(t, sample(t), false)
+	misnaming := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: m.address})
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Host = "other.example"
+		misnaming.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	if _, err := remote.MirrorKey(t.Context(), front.URL); !strings.Contains(fmt.Sprint(err), "list it under hosts") {
+		t.Errorf("it gives %v", err)
 	}
 }
 

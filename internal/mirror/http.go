@@ -61,7 +61,7 @@ func (m *Mirror) handler() http.Handler {
 // only refuses the calls that name another cluster. Routes, watches and differences have no proof that would show the mistake.
 func only(cluster string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if named := r.Header.Get(remote.ClusterHeader); named != "" && named != cluster {
+		if named := r.Header.Get(remote.ClusterHeader); named != "" && !strings.EqualFold(named, cluster) {
 			err := fmt.Errorf("it follows another cluster: %.12s, and not %.12q", cluster, named)
 			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeFailedPrecondition, err)) // It fails only if the caller has gone.
 			return

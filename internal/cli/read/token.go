@@ -34,7 +34,7 @@ reader's key is removed from the plan.`,
 		}
 		audience, err := remote.MirrorKey(cmd.Context(), *mirror)
 		if err != nil {
-			return fmt.Errorf("a token is for one mirror, which must be running; name it with --mirror: %w", err)
+			return fmt.Errorf("a token is for one mirror, which --mirror names, and that one must answer: %w", err)
 		}
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), token.New(loaded.Key, loaded.Lineage.Cluster(), audience, time.Now().Add(*life)))
 		return err

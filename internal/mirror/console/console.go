@@ -30,6 +30,7 @@ const policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-a
 
 // Config is what the console shows.
 type Config struct {
+	// Ring must hold a version by the first call.
 	Ring *versions.Ring
 	// Controllers returns, soon, the statuses of those controllers that answer, by name.
 	Controllers func(context.Context) map[string]*pb.ServerStatus

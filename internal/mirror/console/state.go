@@ -79,22 +79,21 @@ func (c *console) state(ctx context.Context) state {
 	c.charts.of(c.Ring.Plan()) // It may take a while, so it comes before freshness is judged.
 	said, latency := c.sample(ctx, c.Ring.Lineage().Roster().F())
 	fresh, age := c.Ring.Fresh()
-	latest, roster, p := c.Ring.Latest(), c.Ring.Lineage().Roster(), c.Ring.Plan()
+	latest, roster := c.Ring.Latest(), c.Ring.Lineage().Roster()
+	p := latest.View.Plan()
 	s := state{
 		Cluster: roster.Cluster.String(), Epoch: roster.Epoch, Stale: !fresh, Age: age.Milliseconds(), Now: said.at.UnixMilli(),
 		Quorum: roster.Quorum(), Latency: latency,
 		Accusations: []accusation{}, Drains: []drain{}, Links: noLinks(),
 	}
-	if latest != nil {
-		s.Version, p = latest.View.Version(), latest.View.Plan()
-		s.Links.fill(latest.View)
-		for _, d := range p.Drains() {
-			if d.Holds(latest.View.Time()) {
-				s.Drains = append(s.Drains, drain{d.Switch, d.Port, d.Until / 1000, d.Reason})
-			}
+	s.Version = latest.View.Version()
+	s.Links.fill(latest.View)
+	for _, d := range p.Drains() {
+		if d.Holds(latest.View.Time()) {
+			s.Drains = append(s.Drains, drain{d.Switch, d.Port, d.Until / 1000, d.Reason})
 		}
-		slices.SortStableFunc(s.Drains, func(a, b drain) int { return cmp.Compare(a.Until, b.Until) })
 	}
+	slices.SortStableFunc(s.Drains, func(a, b drain) int { return cmp.Compare(a.Until, b.Until) })
 	promise, _ := p.Promise()
 	s.Chart, s.Promise = c.charts.of(p).ID, promise.Milliseconds()
 	proven := accusations(latest)
@@ -115,9 +114,7 @@ func (c *console) state(ctx context.Context) state {
 	s.Well, s.Leader, s.Term, s.FatalSites = sum.Well, sum.Leader, sum.Term, sum.FatalSites
 	s.Known = health.Known(members, sum.Well, s.Quorum)
 	troubles := health.Troubles{Controllers: len(members), Quorum: s.Quorum, Convicted: sum.Convicted, Cuts: sum.Cuts}
-	if latest != nil {
-		noteTroubles(&troubles, latest.View)
-	}
+	noteTroubles(&troubles, latest.View)
 	for _, m := range members {
 		phase, why := sum.State(m)
 		if phase == health.Rejoining {
@@ -146,9 +143,6 @@ func noteTroubles(t *health.Troubles, v *view.View) {
 }
 
 func accusations(v *versions.Version) []*pb.AccusationInfo {
-	if v == nil {
-		return nil
-	}
 	return fact.Read(v.View.Tree(), lookup.Accusations()(v.Header.Time)).Value
 }
 

@@ -106,9 +106,12 @@ func MirrorKey(ctx context.Context, address string) (token.Audience, error) {
 		return token.Audience{}, err
 	}
 	defer response.Body.Close()
-	key, given := token.ParseAudience(response.Header.Get(KeyHeader))
-	if !given {
+	switch key, given := token.ParseAudience(response.Header.Get(KeyHeader)); {
+	case given:
+		return key, nil
+	case response.StatusCode == http.StatusMisdirectedRequest:
+		return key, fmt.Errorf("the mirror does not answer to the name in %s; list it under hosts in its configuration", address)
+	default:
 		return key, fmt.Errorf("%s answers with status %d, and names no mirror's key", address, response.StatusCode)
 	}
-	return key, nil
 }

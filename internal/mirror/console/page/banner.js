@@ -1,6 +1,6 @@
 // The banner over the map, and the pill in the header, which say that the view is stale.
 
-import { Refusal, byId, count, several, show } from "./dom.js";
+import { Deferral, Refusal, byId, count, several, show } from "./dom.js";
 
 /** The banner comes at once, and goes when the view has been fresh for this long, so that it cannot flicker. */
 const calm = 5000;
@@ -21,9 +21,7 @@ function announce(word, text) {
 export function showFreshness({ stale, why, version, age }) {
   if (stale) {
     last = { at: performance.now(), why };
-    const shown = version
-      ? `This is version ${count(version)}, from ${several(Math.round(age / 1000), "second")} ago, and the network may have changed`
-      : "This mirror has no certified version yet, so the map is only the plan, and shows no link's state";
+    const shown = `This is version ${count(version)}, from ${several(Math.round(age / 1000), "second")} ago, and the network may have changed`;
     announce("stale", `Stale. ${shown}: ${why}.`);
   } else if (performance.now() - last.at < calm) {
     announce("unsteady", `Unsteady. The view is fresh now, but was stale a moment ago: ${last.why}.`);
@@ -40,7 +38,8 @@ const losses = {
 
 /** @param {keyof typeof losses | Refusal} loss */
 export function showLoss(loss) {
-  const [text, why] = loss instanceof Refusal
+  const [text, why] = loss instanceof Deferral
+    ? [`The mirror refuses this page for now: ${loss.message}. It keeps trying.`, "the mirror had yet to reach the cluster"] : loss instanceof Refusal
     ? [`The mirror refuses this page: ${loss.message}. Reload the page to be asked for it.`, "the mirror refused this page's token"] : losses[loss];
   last = { at: performance.now(), why };
   announce("stale", `Stale. ${text}`);

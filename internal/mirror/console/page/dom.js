@@ -107,6 +107,9 @@ const patience = 3000;
 /** The mirror does not take the page's token, or the name that it was called by. The message says why. */
 export class Refusal extends Error {}
 
+/** The mirror refuses the page only until it has reached the cluster. */
+export class Deferral extends Refusal {}
+
 /** The mirror has no such thing. The message says what it lacks. */
 export class NotFound extends Error {}
 
@@ -114,8 +117,9 @@ export class NotFound extends Error {}
 export async function get(path, timeout = patience) {
   const response = await fetch(path, { signal: AbortSignal.timeout(timeout) });
   const body = await response.json();
-  if (!response.ok) throw new ([401, 403, 421].includes(response.status) ? Refusal : body.code === "not_found" ? NotFound : Error)(body.message);
-  return body;
+  if (response.ok) return body;
+  if ([401, 403, 421].includes(response.status)) throw new (response.headers.has("Retry-After") ? Deferral : Refusal)(body.message);
+  throw new (body.code === "not_found" ? NotFound : Error)(body.message);
 }
 
 /** Calls the mirror's API. @param {string} method @param {object} request */

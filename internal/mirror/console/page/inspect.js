@@ -149,7 +149,7 @@ export class Inspector {
     /** @param {string[]} names */
     const trouble = (names) => {
       const unknown = names.find((name) => !map.ids.has(name));
-      return unknown ? `No switch is named ${unknown}.` : state.version === 0 ? "The mirror has no certified version yet." : "Waiting for the mirror.";
+      return unknown ? `No switch is named ${unknown}.` : "Waiting for the mirror.";
     };
     if (this.#answered.route !== questions.route) {
       map.route = undefined;

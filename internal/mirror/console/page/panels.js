@@ -15,13 +15,13 @@ export function showState(state, chart) {
     usable: links.numUsable, unvouched: links.numUnvouched, cut: links.numCut, held: links.numHeld, quarantined: links.numQuarantined,
   };
   show("switches", count(chart.names.length));
-  for (const [id, n] of Object.entries(counts)) show(id, state.version ? count(n) : "–");
+  for (const [id, n] of Object.entries(counts)) show(id, count(n));
   byId("attention").hidden = !state.warnings.length;
   show("warnings", ...state.warnings.map((warning) => element("li", "toned warn", warning)));
   showControllers(state);
   showLatency(state);
   show("accusations", ...state.accusations.map(accusation),
-    !state.accusations.length && element("li", "dim", state.version ? "No controller has been proved to lie." : "Not known yet."));
+    !state.accusations.length && element("li", "dim", "No controller has been proved to lie."));
   document.body.classList.remove("lost");
 }
 

@@ -12,7 +12,7 @@ const day = 24 * 3600_000;
 let listed = "";
 
 /** @param {State} state @param {Chart} chart @param {(...ids: number[]) => void} visit */
-export function showTroubles({ links, drains, version, now }, { id: chart, names }, visit) {
+export function showTroubles({ links, drains, now }, { id: chart, names }, visit) {
   if (listed !== chart) ["down", "quarantine", "ailing", "drains"].forEach((id) => show(id));
   listed = chart;
   /** @param {string} label @param {number[]} ids @param {string} tone @param {string} note */
@@ -24,7 +24,7 @@ export function showTroubles({ links, drains, version, now }, { id: chart, names
   const nameOf = (l) => `${names[l.a]}:${l.aPort} – ${names[l.b]}:${l.bPort}`;
   /** @param {string} id @param {Row[]} rows @param {number} total @param {string} none @param {(key: string) => boolean} holds */
   const list = (id, rows, total, none, holds) => {
-    const note = !version ? "Not known yet." : !total ? none : total > rows.length && `and ${count(total - rows.length)} more; see cairnctl links`;
+    const note = !total ? none : total > rows.length && `and ${count(total - rows.length)} more; see cairnctl links`;
     showRows(id, note ? [...rows, ["", [element("span", "dim", note)]]] : rows, (key) => !!key && holds(key));
   };
 
