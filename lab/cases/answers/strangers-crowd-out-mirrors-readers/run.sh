@@ -3,7 +3,7 @@
 # "neither strangers nor a greedy key can keep a reader out" (internal/net/web/ration.go). A mirror takes 1,024. A caller with no key and no token
 # keeps 1,024 open, each with a request for /healthz whose body never comes, and opens another when one is closed. CONTROL=1: it keeps 1,000.
 # Right: a reader's watch is not cut, and its reads are answered.
-# Instead: the watch's connection is closed first, and most reads fail with "connection reset by peer".
+# Instead: the watch's connection is usually closed, and most reads fail with "connection reset by peer".
 # Cause: ration.follow learns a caller's key only from a *tls.Conn. A mirror's listener gives an optionalConn, so there all callers count as one
 # stranger. And nothing times the body of a request that needs no key, so it stays busy, and any reader that is idle for a moment goes before it.
 [ -z "$2" ] || export CHECKOUT=$(realpath "$2")
