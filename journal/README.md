@@ -26,6 +26,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Disks, membership and recovery
 
+- [one-meaning-of-saved](one-meaning-of-saved.md): A receipt waits for five disks, as reads and writes do.
 - [deciding-an-order](deciding-an-order.md): The survivors' signed words decide whether a recovery order is entered or withdrawn.
 - [meetings](meetings.md): Controllers of different epochs show each other their proofs, also before a first vote.
 - [moved-folders](moved-folders.md): A folder on another machine votes as a new incarnation, and a clean reboot still waits.
@@ -204,6 +205,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 ## How it is checked
 
 - [ci-queue](ci-queue.md): One queue for all checks and cases, and how chance is kept out of the gate.
+- [strict-gate](strict-gate.md): Only lateness is played again, and a skip needs a listed reason.
 - [simulator](simulator.md), [liars](liars.md): Seeded runs of the real replica, with each lie as a wrapper.
 - [model](model.md), [lanes-model](lanes-model.md): The models, and what they leave out.
 - [drill-harness](drill-harness.md), [storm-generator](storm-generator.md), [checker](checker.md), [packet-census](packet-census.md): Drills on real processes, judged by a separate program.
@@ -243,6 +245,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Trials and reviews
 
+- [leads-without-tests](leads-without-tests.md): Bugs that are known or suspected, and have no test yet.
+- [trial-of-mirrors-and-chores](trial-of-mirrors-and-chores.md): The operator's chores on nine controllers, and a mirror's limits for readers.
 - [second-reading-of-the-speed-work](second-reading-of-the-speed-work.md): Which tests became weaker, and what an independent test of the new protocol found.
 - [trial-of-lines-and-ping](trial-of-lines-and-ping.md): Lines, ping and `service apply`, tried from the manual.
 - [leads-recovery](leads-recovery.md), [leads-late](leads-late.md), [leads-packets](leads-packets.md), [leads-clients](leads-clients.md): What held when the fixes were attacked, and what was not tried.

@@ -52,7 +52,7 @@ func TestTheKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 	}
 	_, section, _ := strings.Cut(string(must.Get(os.ReadFile("../../README.md"))), "\n## Known issues\n")
 	listed := map[string]bool{}
-	for _, match := range regexp.MustCompile("`([a-z0-9]+(?:-[a-z0-9]+)+)`").FindAllStringSubmatch(section, -1) {
+	for _, match := range regexp.MustCompile("`([a-z0-9.]+(?:-[a-z0-9]+)+)`").FindAllStringSubmatch(section, -1) {
 		name := match[1]
 		if listed[name] {
 			t.Errorf("the README lists %s twice", name)

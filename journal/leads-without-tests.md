@@ -1,0 +1,47 @@
+# Known and suspected bugs that have no test yet
+
+Models who wrote none of the code tested 17bc9f12, and one read the manual and the journal for caveats that describe a loss, a leak or a wrong answer. What they showed by a script is in `lab/cases`.
+These have none. Each needs a test that is expected to fail, and then a fix or a proof that there is none.
+
+## Admitted by the manual or the journal
+
+| Kind | What | Source |
+|---|---|---|
+| Loss | After a reboot, a wrong `vouch` or a restore with memory, a controller can vote from an old disk. Beside two liars the log can then fork. | [old-disks](old-disks.md) |
+| | An old copy over a running folder counts as a fault until it is seen. | [watching-the-folder](watching-the-folder.md) |
+| | A recovery with too few survivors loses changes, and removed keys return unless a receipt names them. | [recovery-revives-removed-key](bugs/recovery-revives-removed-key.md) |
+| Leak | A filter with a wrong zone, a group or a `learn` mixes tenants' connections until the agent sees it. | [pipeline-zones](pipeline-zones.md) |
+| | No policy stops a path whose ends and waypoints hear nothing. In the upgrade from the seventh release, no path is repaired or removed until its switches are moved. | [limits](../docs/reference/limits.md) |
+| | An appliance's VLAN passes to another tenant after 4,094 uses, or a power cut. | [appliance-vlan-passes-to-another](bugs/appliance-vlan-passes-to-another.md) |
+| | Two classes of one owner can collide, and share a forbidden backup for a commit. | [shared-class-opens-backup](bugs/shared-class-opens-backup.md) |
+| | On the kernel's datapath, a firewall whose daemon is dead passes what it has cached. | the README at e20d7b77 |
+| Attack | A thief of a switch's key silences it, and sends into the legs that it carried. A tap learns a link's token. Five removed keys can halt a recovered cluster. Forged handshakes keep switches out. | [threat model](../docs/threat-model.md) |
+| | A forger that also jammed was once not convicted. | [record-check-of-source-routes](record-check-of-source-routes.md) |
+| | Nothing checks again a signature that Cairn's own arithmetic accepts. A reader's key hands in a signed change without the checks of `apply`. Mirrors take tokens with no audience. | [leads-reads](leads-reads.md) |
+| Wrong answer | A change that was locked before an outage commits after its expiry. | [backdated-block-commits-late-change](bugs/backdated-block-commits-late-change.md) |
+| | `audit` passes IPVS, ebtables, BPF hooks and switching chips unseen. | [nftables-unseen](bugs/nftables-unseen.md) |
+| | A lying leader moves a history's times by 10 s. Three fast clocks end a drain early. A resumed virtual machine calls an old answer fresh for 500 ms. | [wrong-clocks](wrong-clocks.md) |
+| | A port `07` that a spreadsheet saved as `7` passes in a first plan. | [leads-backlogs](leads-backlogs.md) |
+| Stop | Going back with over two controllers while the upgrade is finalized all but stops writes for two minutes. | [rolling-upgrade](rolling-upgrade.md) |
+| | A switch has 4,153 link numbers and 32,496 adoptions for life, and nothing warns. | [driver-ports](driver-ports.md) |
+| Lost packets | Repairs that find no room are stopped after 30 s. A busy switch's failover loses up to 497 ms. | [bandwidth](bandwidth.md), [pipeline-failover](pipeline-failover.md) |
+| | A new constraint, an unwiring with no drain or a new filter loses packets for some commits. Oversize packets get no ICMP. The searches for pairs and for room can miss. | [limits](../docs/reference/limits.md) |
+| Delay | A storm of 150 s at 120,000 switches, with two liars and uneven traffic, had a p99 of 4,117 ms. The tenfold network has not been run since it had 14 to 44 s. | [promise-4-missed](bugs/promise-4-missed.md) |
+| | On slow or lossy lines a link's report waits behind a table, once for 33 s. After a load some switches hold changes for 6 s. | [leads-volumes](leads-volumes.md) |
+
+## The console, in a browser
+
+- A service's history keeps its last 200 rows, so an outage four minutes back was gone. An open history or list of results freezes with no word.
+- After a forced drain of the egress, the history names another switch's link as the cause. `cairnctl service history` does too.
+- A search for an address gives a service whose prefix does not hold it. An exact name is crowded out by 14 longer ones, and a removed service is not found.
+
+## Seen once, or only read
+
+- After a switch's new key is added, its services show as "not back from a recovery", and history books an outage. A line's `from_vlan=0` takes the whole port.
+- `service put` stopped after 44 of 300 rows that `service apply` took. `ServiceHistory`'s `not_found` is not `client.ErrNotFound`.
+- After a reboot the new agent ran on a switch that was not moved. A path that was not moved lost its failover when a switch of its backup was.
+- The preview of a lowered capacity named the wrong link. On a ladder of 300 rungs, 2 of 10 diverse pairs never got their second path.
+- On starved cores, counters lost 88 of 200 packets, and 4,000 lines stood at 256 installed for 100 s. Ping orders of 250 KB reach a switch unchecked.
+- On Linux routers, `drain --wait` says that traffic has left while it still crosses.
+- A tenant's port that is adopted after the move is unfiltered, though the switch had an ingress filter. An end with a VLAN may turn S-tags into C-tags.
+- [Older leads](leads-after-source-routing.md) are not all followed up.
