@@ -25,8 +25,8 @@ const (
 	numberKept, reviewEvery = time.Second, 500 * time.Millisecond
 	// A convoy is given up once it has come no nearer to its turn for confirmTimeout, unless it may be waiting for the grant's rate.
 	confirmTimeout = 30 * time.Second
-	// A write that has lost its number so often leaps by up to 2 to that power.
-	maxLosses = 7
+	// A write leaps four times as far with each number that it loses, up to 2 to this power.
+	longestLeapBits = 7
 )
 
 var errBarred = fmt.Errorf("%w: it has been revoked or replaced", ErrNotGranted)
@@ -43,6 +43,9 @@ var errOvertaken = errors.New("nothing was saved: another holder of the key took
 // The callers' writes form runs, in which each names the one before. If another holder of the key takes a number, the rest of the run
 // does nothing, and is signed again as a new one. That begins only when the last has ended, so no write passes another.
 //
+// A run's first write applies only if no other holder's has applied since it was signed, as its own holder may have died since. That is plain
+// if it has the next number. One that leaps is void if a run began after this holder's anchor, which has ended all runs that began before.
+//
 // A write that has been sent ends by what a saved version proves, or else with ErrUnconfirmed.
 type numbering struct {
 	app      *Application
@@ -53,6 +56,8 @@ type numbering struct {
 	grant *Grant
 	// All numbers below taken are known to be so, and none from next on has been signed.
 	taken, next uint64
+	// anchor is the number after the newest that a write of this holder is known to have kept.
+	anchor uint64
 	// last is the hash of the newest write with operations, and runEnd the number after it.
 	last   ident.Hash
 	runEnd uint64
@@ -107,7 +112,7 @@ func (n *numbering) underWay() (numbers int) {
 // admit gives numbers to as many writes as there is room for.
 //
 // A rival with several writes in flight is always some numbers ahead. So writes that keep losing their numbers leap,
-// further each time, and the numbers between are filled in case the rival does not take them.
+// further each time, and the numbers between are filled. One of those ends the rival's run, and anchors the next leap.
 func (n *numbering) admit() {
 	if n.sure() && len(n.lost) > 0 && !n.running() {
 		slices.SortFunc(n.lost, func(a, b *write) int { return cmp.Compare(a.serial, b.serial) })
@@ -115,7 +120,8 @@ func (n *numbering) admit() {
 		for _, w := range n.lost {
 			losses = max(losses, w.losses)
 		}
-		n.next, n.runEnd = n.next+rand.Uint64N(1<<min(losses, maxLosses)), 0
+		span := uint64(1) << min(2*(losses-1), longestLeapBits)
+		n.next, n.runEnd = n.next+span/2+rand.Uint64N(max(span/2, 1)), 0
 		for _, w := range n.lost { // They have kept their room.
 			switch {
 			case w.ctx.Err() != nil:
@@ -179,9 +185,11 @@ func (n *numbering) fill() {
 func (n *numbering) sign(w *write, number uint64) {
 	signed := &pb.Write{Application: n.grant.Name, Generation: n.grant.Generation, Number: number, Nonce: rand.Uint64()}
 	if w != nil {
-		signed.Operations, signed.Nonce = w.operations, evidence.NonceLeaping(number-n.taken, signed.Nonce)
+		signed.Operations = w.operations
 		if number == n.runEnd {
 			signed.Nonce = evidence.NonceAfter(n.last)
+		} else if number > n.taken {
+			signed.Nonce = evidence.NonceLeaping(number-n.anchor, signed.Nonce)
 		}
 	}
 	entry := evidence.SignWrite(n.app.client.cluster, n.app.key, signed)
@@ -231,7 +239,9 @@ func (n *numbering) arrive(a arrival) {
 	if a.err == nil {
 		n.heard = time.Now()
 		for _, r := range a.receipt.value {
-			n.advance(r.GetNextNumber())
+			if n.advance(r.GetNextNumber()); r != nil && !r.Superseded {
+				n.anchor = max(n.anchor, r.NextNumber)
+			}
 		}
 	} else if a.end() == n.runEnd { // Its numbers are likely to be filled.
 		n.runEnd = 0
@@ -343,7 +353,7 @@ func (n *numbering) follow(grant *Grant) {
 		n.carriers.forget()
 	}
 	if grant.Id != n.grant.GetId() {
-		n.taken, n.next, n.runEnd = 0, 0, 0
+		n.taken, n.next, n.anchor, n.runEnd = 0, 0, 0, 0
 	}
 	n.grant, n.heard = grant, time.Now()
 	if n.advance(grant.NextNumber); !grant.Revoked {
