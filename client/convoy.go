@@ -31,7 +31,7 @@ const (
 )
 
 // outcomes has what came of each write in a call.
-type outcomes = []*pb.WriteResponse
+type outcomes = []lookup.Outcome
 
 // convoy is writes with consecutive numbers, which share a call and a proof. Each still holds or fails by itself.
 type convoy struct {
@@ -68,6 +68,7 @@ type arrival struct {
 	err     error
 	// late says that its carrier took too long.
 	late bool
+	took time.Duration
 }
 
 // carriers takes convoys to the controllers. It gives them all the same carrier, since writes that went by different
@@ -96,7 +97,7 @@ func (cs *carriers) carry(ctx context.Context, c *convoy) arrival {
 			err = fmt.Errorf("version %d has its number, but is not known to be on a quorum's disks", receipt.stamp.version)
 		}
 		if err == nil || errors.Is(err, errNoReceipt) || !elapsed.Pause(ctx, carrierPatience) {
-			return arrival{c, receipt, err, late}
+			return arrival{c, receipt, err, late, time.Since(began)}
 		}
 		_, _ = cs.client.currentHead(ctx) // It brings any new members.
 	}

@@ -25,8 +25,6 @@ const (
 	numberKept, reviewEvery = time.Second, 500 * time.Millisecond
 	// A convoy is given up once it has come no nearer to its turn for confirmTimeout, unless it may be waiting for the grant's rate.
 	confirmTimeout = 30 * time.Second
-	// A write leaps four times as far with each number that it loses, up to 2 to this power.
-	longestLeapBits = 7
 )
 
 var errBarred = fmt.Errorf("%w: it has been revoked or replaced", ErrNotGranted)
@@ -36,15 +34,13 @@ var errOvertaken = errors.New("nothing was saved: another holder of the key took
 // numbering is the loop that gives an application's writes their numbers, and tells each how it ended. It runs while there
 // are writes, and alone touches these fields.
 //
-// Numbers have no gaps, so a write waits for all before it. Hence whenever a write is under way, so is one for every number from
-// taken up to its own. A number whose write was given up gets an empty one. One with operations could lose it to the
+// Numbers have no gaps, so a write waits for all before it. Hence whenever a caller waits, a write is under way for every number from
+// taken up to next. A number whose write was given up gets an empty one. One with operations could lose it to the
 // write that was given up, and so lose its place in the order.
 //
 // The callers' writes form runs, in which each names the one before. If another holder of the key takes a number, the rest of the run
-// does nothing, and is signed again as a new one. That begins only when the last has ended, so no write passes another.
-//
-// A run's first write applies only if no other holder's has applied since it was signed, as its own holder may have died since. That is plain
-// if it has the next number. One that leaps is void if a run began after this holder's anchor, which has ended all runs that began before.
+// does nothing, and is signed again as a new one. That begins only when the last has ended and no number is open, so no write
+// passes another, whoever signed that.
 //
 // A write that has been sent ends by what a saved version proves, or else with ErrUnconfirmed.
 type numbering struct {
@@ -56,8 +52,6 @@ type numbering struct {
 	grant *Grant
 	// All numbers below taken are known to be so, and none from next on has been signed.
 	taken, next uint64
-	// anchor is the number after the newest that a write of this holder is known to have kept.
-	anchor uint64
 	// last is the hash of the newest write with operations, and runEnd the number after it.
 	last   ident.Hash
 	runEnd uint64
@@ -66,8 +60,9 @@ type numbering struct {
 	departed time.Time
 	// window is how many numbers may be under way, before a further write must wait.
 	window int
-	// lost has the writes whose numbers another holder of the key took.
-	lost []*write
+	// held has the writes that wait for a new run, as after another holder of the key took their numbers. They keep their room.
+	held  []*write
+	turns turns
 
 	// heard is when the last receipt came or the grant was last read, and asked when the last review began.
 	heard, asked time.Time
@@ -85,7 +80,7 @@ func (n *numbering) run() {
 		n.admit()
 		wait := n.dispatch()
 		n.review()
-		if len(n.convoys) == 0 && len(n.lost) == 0 && !n.reviewing && n.app.rest() {
+		if len(n.convoys) == 0 && len(n.held) == 0 && !n.reviewing && n.app.rest() {
 			return
 		}
 		select {
@@ -110,38 +105,48 @@ func (n *numbering) underWay() (numbers int) {
 }
 
 // admit gives numbers to as many writes as there is room for.
-//
-// A rival with several writes in flight is always some numbers ahead. So writes that keep losing their numbers leap,
-// further each time, and the numbers between are filled. One of those ends the rival's run, and anchors the next leap.
 func (n *numbering) admit() {
-	if n.sure() && len(n.lost) > 0 && !n.running() {
-		slices.SortFunc(n.lost, func(a, b *write) int { return cmp.Compare(a.serial, b.serial) })
-		losses := 0
-		for _, w := range n.lost {
-			losses = max(losses, w.losses)
+	n.held = slices.DeleteFunc(n.held, func(w *write) bool {
+		why := w.ctx.Err()
+		if why == nil && w.overtaken {
+			why = errOvertaken
 		}
-		span := uint64(1) << min(2*(losses-1), longestLeapBits)
-		n.next, n.runEnd = n.next+span/2+rand.Uint64N(max(span/2, 1)), 0
-		for _, w := range n.lost { // They have kept their room.
-			switch {
-			case w.ctx.Err() != nil:
-				w.end(Saved{}, w.ctx.Err())
-			case w.overtaken:
-				w.end(Saved{}, errOvertaken)
-			default:
-				n.sign(w, n.next)
-			}
+		if why != nil {
+			w.end(Saved{}, why)
 		}
-		n.lost = nil
-	}
-	for room := n.window - n.underWay(); n.sure() && len(n.lost) == 0 && room > 0 && (n.next == n.runEnd || !n.running()); room-- {
+		return why != nil
+	})
+	for room := n.window - n.underWay() - len(n.held); n.sure() && room > 0; room-- {
 		w := n.app.pop()
 		if w == nil {
 			break
 		}
-		n.sign(w, n.next)
+		if len(n.held) == 0 && n.next == n.runEnd {
+			n.sign(w, n.next, 0)
+		} else {
+			n.held = append(n.held, w)
+		}
+	}
+	if len(n.held) > 0 && n.sure() && n.next == n.taken && !n.running() && !time.Now().Before(n.turns.resume) {
+		n.beginRun()
 	}
 	n.fill()
+}
+
+// beginRun signs the writes that are held.
+func (n *numbering) beginRun() {
+	slices.SortFunc(n.held, func(a, b *write) int { return cmp.Compare(a.serial, b.serial) })
+	losses := 0
+	n.runEnd = 0
+	for _, w := range n.held {
+		losses = max(losses, w.losses)
+		n.sign(w, n.next, rand.Uint64())
+	}
+	n.held = nil
+	reach, nonce := n.turns.ask(losses)
+	for range min(reach, evidence.WriteWindow-(n.next-n.taken)) {
+		n.sign(nil, n.next, nonce)
+	}
 }
 
 // running reports whether a caller's write is under way.
@@ -159,40 +164,45 @@ func (n *numbering) noteAhead(ahead *write) {
 			}
 		}
 	}
-	note(n.lost)
+	note(n.held)
 	for _, c := range n.convoys {
 		note(c.writes)
 	}
 }
 
-// fill signs an empty write for each open number that a caller's write waits for. That takes no room.
+// fill signs an empty write for each open number, if a caller waits. That takes no room.
 func (n *numbering) fill() {
-	slices.SortFunc(n.convoys, func(a, b *convoy) int { return cmp.Compare(a.first, b.first) })
-	awaited := n.convoys
-	for len(awaited) > 0 && cmp.Or(awaited[len(awaited)-1].writes...) == nil {
-		awaited = awaited[:len(awaited)-1]
+	if !n.running() && (!n.sure() || len(n.held) == 0 && !n.app.hasWaiting()) {
+		return
 	}
+	slices.SortFunc(n.convoys, func(a, b *convoy) int { return cmp.Compare(a.first, b.first) })
 	number := n.taken
-	for _, c := range awaited {
-		for ; number < min(c.first, n.taken+evidence.WriteWindow); number++ {
-			n.sign(nil, number)
+	fillTo := func(end uint64) {
+		for ; number < min(end, n.taken+evidence.WriteWindow); number++ {
+			n.sign(nil, number, rand.Uint64())
 		}
+	}
+	for _, c := range n.convoys {
+		fillTo(c.first)
 		number = max(number, c.end())
 	}
+	fillTo(n.next)
 }
 
-// sign puts a write, or for nil an empty one, in a convoy that has yet to leave.
-func (n *numbering) sign(w *write, number uint64) {
-	signed := &pb.Write{Application: n.grant.Name, Generation: n.grant.Generation, Number: number, Nonce: rand.Uint64()}
+func (n *numbering) entry(number, nonce uint64, operations ...*Operation) []byte {
+	return evidence.SignWrite(n.app.client.cluster, n.app.key,
+		&pb.Write{Application: n.grant.Name, Generation: n.grant.Generation, Number: number, Nonce: nonce, Operations: operations})
+}
+
+// sign puts a write, or for nil an empty one, in a convoy that has yet to leave. One that goes on with a run has a nonce of its own.
+func (n *numbering) sign(w *write, number, nonce uint64) {
+	var operations []*Operation
 	if w != nil {
-		signed.Operations = w.operations
-		if number == n.runEnd {
-			signed.Nonce = evidence.NonceAfter(n.last)
-		} else if number > n.taken {
-			signed.Nonce = evidence.NonceLeaping(number-n.anchor, signed.Nonce)
+		if operations = w.operations; number == n.runEnd {
+			nonce = evidence.NonceAfter(n.last)
 		}
 	}
-	entry := evidence.SignWrite(n.app.client.cluster, n.app.key, signed)
+	entry := n.entry(number, nonce, operations...)
 	if w != nil {
 		n.last, n.runEnd = ident.Sum(entry), number+1
 	}
@@ -207,6 +217,9 @@ func (n *numbering) sign(w *write, number uint64) {
 // dispatch sends the convoys that are due, and recalls those that have waited too long. It returns when to do so again.
 func (n *numbering) dispatch() (wait time.Duration) {
 	wait, untilDue := reviewEvery/10, time.Until(n.departed.Add(convoyEvery))
+	if pause := time.Until(n.turns.resume); pause > 0 {
+		wait = min(wait, pause)
+	}
 	for _, c := range n.convoys {
 		switch {
 		case c.recall != nil:
@@ -237,13 +250,10 @@ func (n *numbering) arrive(a arrival) {
 	a.recall()
 	n.convoys = slices.DeleteFunc(n.convoys, func(c *convoy) bool { return c == a.convoy })
 	if a.err == nil {
-		n.heard = time.Now()
-		for _, r := range a.receipt.value {
-			if n.advance(r.GetNextNumber()); r != nil && !r.Superseded {
-				n.anchor = max(n.anchor, r.NextNumber)
-			}
-		}
-	} else if a.end() == n.runEnd { // Its numbers are likely to be filled.
+		n.hear(a)
+	} else if cmp.Or(a.writes...) == nil {
+		n.turnAway(fmt.Errorf("nothing was sent, as an earlier write's number is still open: %w", a.err), time.Now().Add(-confirmTimeout))
+	} else if a.first < n.runEnd && n.runEnd <= a.end() { // Its numbers are likely to be filled.
 		n.runEnd = 0
 	}
 	for i, w := range a.writes {
@@ -255,6 +265,24 @@ func (n *numbering) arrive(a arrival) {
 		if w != nil {
 			n.land(w, a, i)
 		}
+	}
+}
+
+// hear takes in a receipt's word on the numbers, and on whose turn it is.
+func (n *numbering) hear(a arrival) {
+	n.heard, n.turns.trip = time.Now(), a.took
+	last := -1
+	for i, r := range a.receipt.value {
+		if n.advance(r.GetNextNumber()); !r.Taker.IsZero() {
+			last = i
+		}
+	}
+	switch {
+	case last < 0:
+	case a.receipt.value[last].GetSuperseded():
+		n.turns.heed(a.receipt.value[last].Taker, func(nonce uint64) []byte { return n.entry(a.first+uint64(last), nonce) })
+	default:
+		n.turns.granted = a.writes[last] == nil
 	}
 }
 
@@ -273,10 +301,10 @@ func (n *numbering) land(w *write, a arrival, place int) {
 		return
 	}
 	switch r, saved := a.receipt.value[place], (Saved{number, a.receipt.stamp.version, a.receipt.stamp.root}); {
-	case r == nil:
+	case r.WriteResponse == nil:
 		w.end(Saved{}, errBarred)
 	case r.Superseded:
-		w.losses, n.lost = w.losses+1, append(n.lost, w)
+		w.losses, n.held = w.losses+1, append(n.held, w)
 	case r.Result != pb.WriteResult_WRITE_RESULT_APPLIED:
 		w.end(saved, &RefusedError{r.Result, int(r.Operation), r.Reason})
 	default:
@@ -299,7 +327,7 @@ func (n *numbering) advance(taken uint64) {
 
 // review starts to read the grant, if writes wait for their numbers or their receipts and nothing has been heard.
 func (n *numbering) review() {
-	waiting := len(n.lost) > 0 || n.app.hasWaiting()
+	waiting := len(n.held) > 0 || n.app.hasWaiting()
 	stuck := slices.ContainsFunc(n.convoys, func(c *convoy) bool { return time.Since(c.moved) >= reviewEvery })
 	if due := waiting && !n.sure() || stuck && time.Since(n.asked) >= reviewEvery; n.reviewing || !due {
 		return
@@ -353,7 +381,7 @@ func (n *numbering) follow(grant *Grant) {
 		n.carriers.forget()
 	}
 	if grant.Id != n.grant.GetId() {
-		n.taken, n.next, n.anchor, n.runEnd = 0, 0, 0, 0
+		n.taken, n.next, n.runEnd = 0, 0, 0
 	}
 	n.grant, n.heard = grant, time.Now()
 	if n.advance(grant.NextNumber); !grant.Revoked {
@@ -369,12 +397,19 @@ func (n *numbering) follow(grant *Grant) {
 
 // refuse ends the writes that have waited for a number since before the last review, unless a receipt has come meanwhile.
 func (n *numbering) refuse(why error) {
-	if n.sure() {
-		return
+	if !n.sure() {
+		n.turnAway(why, n.asked)
 	}
-	for _, w := range n.lost {
-		w.end(Saved{}, why)
-	}
-	n.lost = nil
-	n.app.drop(why, func(w *write) bool { return !w.began.After(n.asked) })
+}
+
+// turnAway ends the writes that began by some time, and have no number.
+func (n *numbering) turnAway(why error, by time.Time) {
+	early := func(w *write) bool { return !w.began.After(by) }
+	n.held = slices.DeleteFunc(n.held, func(w *write) bool {
+		if early(w) {
+			w.end(Saved{}, why)
+		}
+		return early(w)
+	})
+	n.app.drop(why, early)
 }

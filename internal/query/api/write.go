@@ -133,7 +133,7 @@ func (w write) settled(v *versions.Version) (*pb.WriteResponse, error) {
 			return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("the view has no outcome of write %d, and the next number is %d", w.last(), position+1))
 		}
 		outcomes[0].Receipt = &pb.ProveResponse{Version: v.Proof, Proof: proof}
-		return outcomes[0], nil
+		return outcomes[0].WriteResponse, nil
 	case barred:
 		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("key %d of %s has been revoked or replaced", w.Generation, g.Name))
 	case w.last()-position > evidence.WriteWindow:

@@ -47,15 +47,24 @@ func grantOf(r *fact.Reader, nameOrKey string) *plan.Grant {
 
 // Written asks what came of the write with a number, whose entry has that hash. It gives nil if the view has no write with that number.
 func Written(app ident.Application, number uint64, entry ident.Hash) fact.Query[*pb.WriteResponse] {
-	return func(r *fact.Reader) *pb.WriteResponse {
-		switch o, saved := r.Outcome(app, number); {
-		case !saved:
-			return nil
-		case o.Entry != entry:
-			return &pb.WriteResponse{Superseded: true, NextNumber: r.Writer(r.Head(), app).Position + 1}
-		default:
-			return &pb.WriteResponse{NextNumber: number + 1, Result: o.Result, Operation: uint32(o.Operation), Reason: o.Reason}
-		}
+	return func(r *fact.Reader) *pb.WriteResponse { return outcomeOf(r, app, number, entry).WriteResponse }
+}
+
+// Outcome is what came of a write. It has no response if the view has no write with that number.
+type Outcome struct {
+	*pb.WriteResponse
+	// Taker is the hash of the entry that has the number, or zero if that did nothing for being out of its order.
+	Taker ident.Hash
+}
+
+func outcomeOf(r *fact.Reader, app ident.Application, number uint64, entry ident.Hash) Outcome {
+	switch o, saved := r.Outcome(app, number); {
+	case !saved:
+		return Outcome{}
+	case o.Entry != entry:
+		return Outcome{&pb.WriteResponse{Superseded: true, NextNumber: r.Writer(r.Head(), app).Position + 1}, o.Entry}
+	default:
+		return Outcome{&pb.WriteResponse{NextNumber: number + 1, Result: o.Result, Operation: uint32(o.Operation), Reason: o.Reason}, o.Entry}
 	}
 }
 
@@ -63,9 +72,9 @@ func Written(app ident.Application, number uint64, entry ident.Hash) fact.Query[
 const MaxWritesTogether = 32
 
 // WrittenFrom is Written for one key's writes with consecutive numbers. It gives nil unless the fate of all is known.
-// If the key was withdrawn after some were saved, it has nil for each of the rest.
-func WrittenFrom(signer *pb.ApplicationInfo, first uint64, entries []ident.Hash) fact.Query[[]*pb.WriteResponse] {
-	return func(r *fact.Reader) (outcomes []*pb.WriteResponse) {
+// If the key was withdrawn after some were saved, it has no response for each of the rest.
+func WrittenFrom(signer *pb.ApplicationInfo, first uint64, entries []ident.Hash) fact.Query[[]Outcome] {
+	return func(r *fact.Reader) (outcomes []Outcome) {
 		app := ident.Application(signer.Id)
 		barred := func(number uint64) bool {
 			head, g := r.Head(), r.Grant(signer.Name)
@@ -73,8 +82,8 @@ func WrittenFrom(signer *pb.ApplicationInfo, first uint64, entries []ident.Hash)
 		}
 		for i, entry := range entries {
 			number := first + uint64(i)
-			outcome := Written(app, number, entry)(r)
-			if outcome == nil && (i == 0 || !barred(number)) {
+			outcome := outcomeOf(r, app, number, entry)
+			if outcome.WriteResponse == nil && (i == 0 || !barred(number)) {
 				return nil
 			}
 			outcomes = append(outcomes, outcome)
