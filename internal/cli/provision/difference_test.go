@@ -28,9 +28,13 @@ func applying(t *testing.T, test func(*testing.T, applier)) {
 		c := must.Get(client.Open(cluster.Config, client.WithDial(cluster.Dial)))
 		defer c.Close()
 		test(t, func(file provision.Batch, prune bool) (*provision.Difference, error) {
-			d := must.Get(file.Compare(t.Context(), c, key.Public(), prune))
-			_, err := d.Save(t.Context(), c, key)
-			return d, err
+			foreseen := must.Get(file.Compare(t.Context(), c, key.Public(), prune)).Check(t.Context())
+			change := must.Get(file.Prepare(t.Context(), c, key, prune))
+			_, err := change.Save(t.Context())
+			if fmt.Sprint(foreseen) != fmt.Sprint(err) {
+				t.Errorf("the dry run says %v, and the run %v", foreseen, err)
+			}
+			return change.Difference, err
 		})
 	})
 }
@@ -141,7 +145,7 @@ func TestApplySavesNothingOfALongFileWhoseLastRowMeetsAKeptService(t *testing.T)
 	applying(t, func(t *testing.T, apply applier) {
 		kept := parse(ends + "line,e-line,w,p,,e,p,\nip,10.200.0.0/16,w,q,,e,q,\n")
 		must.Get(apply(kept, false))
-		for row, rival := range map[string]string{"e-line,w,p,7,e,r,": "line", "e-line,w,r,,e,q,": "ip", "10.200.0.0/16,w,q,,e,r,": "ip"} {
+		for row, rival := range map[string]string{"e-line,w,p,7,e,r,": "w:p", "e-line,w,r,,e,q,": "e:q", "10.200.0.0/16,w,q,,e,r,": "shop/ip"} {
 			if _, err := apply(append(rows(1, 300), parse(ends+"last,"+row)...), false); err == nil || !strings.HasSuffix(err.Error(), ": "+rival) {
 				t.Errorf("%s: got %v", row, err)
 			}
@@ -164,9 +168,9 @@ func TestACheckRefusesJustWhatAnotherApplicationsServicesWould(t *testing.T) {
 			"e-line,w,p,7,e,r,": true, "e-line,w,r,,e,q,": true, "10.0.0.0/8,w,,,e,,": true, "10.201.1.0/24,w,r,,e,r,": true, "11.0.0.0/8,w,r,,e,q,7": true,
 			"e-line,w,q,8,e,q,8": false, "10.200.0.0/16,w,q,8,e,r,": false, "10.201.0.0/16,e,,,w,,": false,
 		} {
-			d := must.Get(parse(ends+"new,"+row).Compare(t.Context(), c, shop.Public(), true))
-			foreseen := d.Check(t.Context(), c, shop.Public())
-			if _, err := d.Save(t.Context(), c, shop); (foreseen != nil) != refused || (err != nil) != refused {
+			d := must.Get(parse(ends+"new,"+row).Prepare(t.Context(), c, shop, true))
+			foreseen := d.Check(t.Context())
+			if _, err := d.Save(t.Context()); (foreseen != nil) != refused || (err != nil) != refused {
 				t.Errorf("%s: the check says %v, and the controllers %v", row, foreseen, err)
 			}
 		}
@@ -203,7 +207,7 @@ func TestACheckKnowsThatADisplacedServiceKeepsItsPorts(t *testing.T) {
 				}}})
 				cluster.SaveWrites()
 				d := must.Get(parse(ends+c.row).Compare(t.Context(), reader, key.Public(), false))
-				foreseen := d.Check(t.Context(), reader, key.Public())
+				foreseen := d.Check(t.Context())
 				if _, err := parse(ends+c.row).Save(t.Context(), reader, key); (foreseen != nil) != c.refused || (err != nil) != c.refused {
 					t.Errorf("%s: the check says %v, and the controllers %v", c.row, foreseen, err)
 				}

@@ -126,11 +126,14 @@ func TestAWaitNoticesAWriteThatCameBeforeItsLast(t *testing.T) {
 			const head = "name,prefix,from,to\n"
 			must.Get(parse(head+"a,10.1.0.0/24,w,w\n").Save(t.Context(), c, key))
 			file := parse(head + "a,10.1.0.0/24,w,w\nb,10.2.0.0/24,w,w\n")
-			difference := must.Get(file.Compare(t.Context(), c, key.Public(), false))
+			difference := must.Get(file.Prepare(t.Context(), c, key, false))
 			if rival {
 				must.Get(parse(head+"a,10.9.0.0/24,w,w\n").Save(t.Context(), c, key))
 			}
-			tally := must.Get(difference.Save(t.Context(), c, key))
+			tally, err := difference.Save(t.Context())
+			if rival != errors.Is(err, provision.ErrRival) || !rival && err != nil {
+				t.Errorf("with a rival %t: got %v", rival, err)
+			}
 			stop()
 			cluster.LayLocal("shop", "a", "b")
 			if _, err := file.Wait(t.Context(), c, key, tally); rival != errors.Is(err, client.ErrReplaced) || !rival && err != nil {

@@ -1,11 +1,13 @@
 package read
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/cli/provision"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 )
 
@@ -19,6 +21,7 @@ Up to %d changes hold or fail together. For more, the file is checked whole, and
 	}
 	w := waitingFlags(cmd)
 	prune := cmd.Flags().Bool("prune", false, "remove the services that the file lacks")
+	force := cmd.Flags().Bool("force", false, "let --prune take a file with no rows, and remove every service")
 	dryRun := cmd.Flags().Bool("dry-run", false, "check the file against the plan and list the changes, but write nothing")
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	return a.asApplication(cmd, func(c call, key keys.Private[keys.Application]) (report, error) {
@@ -26,22 +29,28 @@ Up to %d changes hold or fail together. For more, the file is checked whole, and
 		if err != nil {
 			return nil, err
 		}
-		d, err := file.Compare(c.ctx, c.Client, key.Public(), *prune)
-		if err != nil {
-			return nil, err
+		if *prune && len(file) == 0 && !*force {
+			return nil, errors.New("the file has no rows, so --prune would remove every service; nothing was changed. If you mean it, pass --force")
 		}
-		listed := func(names []string) []string { return append([]string{}, names...) }
-		r := applyReport{Created: listed(d.Created), Changed: listed(d.Changed), Removed: listed(d.Removed), Unchanged: listed(d.Unchanged), Kept: listed(d.Kept), DryRun: *dryRun}
 		if *dryRun {
-			if err := d.Check(c.ctx, c.Client, key.Public()); err != nil {
+			d, err := file.Compare(c.ctx, c.Client, key.Public(), *prune)
+			if err != nil {
 				return nil, err
 			}
-			return r, nil
+			if err := d.Check(c.ctx); err != nil {
+				return nil, err
+			}
+			return reportOf(d, true), nil
 		}
-		tally, err := d.Save(c.ctx, c.Client, key)
+		change, err := file.Prepare(c.ctx, c.Client, key, *prune)
 		if err != nil {
 			return nil, err
 		}
+		tally, err := change.Save(c.ctx)
+		if err != nil {
+			return nil, err
+		}
+		r := reportOf(change.Difference, false)
 		r.Version = tally.Version
 		r.InForceAt, err = w.follow(c, file, key, tally)
 		return r, err
@@ -59,6 +68,11 @@ type applyReport struct {
 	// Version is one at which the services matched the file.
 	Version   uint64 `json:"version,omitempty"`
 	InForceAt uint64 `json:"in_force_at,omitempty"`
+}
+
+func reportOf(d *provision.Difference, dryRun bool) applyReport {
+	listed := func(names []string) []string { return append([]string{}, names...) }
+	return applyReport{Created: listed(d.Created), Changed: listed(d.Changed), Removed: listed(d.Removed), Unchanged: listed(d.Unchanged), Kept: listed(d.Kept), DryRun: dryRun}
 }
 
 func (r applyReport) print(p *printer) {
