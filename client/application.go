@@ -30,7 +30,7 @@ var (
 	// ErrNotGranted means that the plan does not let the key write. Nothing was saved.
 	ErrNotGranted = errors.New("this key may not write")
 	// ErrUnconfirmed means that a write was sent, and no saved version was seen to say what came of it.
-	// It may have been saved, or may yet be, but only once, and not after a later write of the same Application.
+	// It may have been saved, or may yet be, but only once, and not after a later write with the same key.
 	// Every other error of a write means that it changed nothing.
 	ErrUnconfirmed = errors.New("the write may or may not be saved")
 )

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	freshWithin, loadPoll = time.Second, 5 * time.Millisecond
 	// floorWithin is how long a read of the copy waits for a version that its client has given. That is usually a few milliseconds away.
 	floorWithin = 500 * time.Millisecond
+	// syncWithin is the same for Sync, which gives no stale version.
+	syncWithin = 2 * time.Second
 )
 
 // Copy is a local copy of the view, which keeps itself up to date. It holds only versions whose
@@ -145,22 +148,40 @@ func lookInCopy[T any](c *Copy, query lookup.Lookup[lookup.Result[T]]) (T, AsOf,
 	return result.Value, asOf, asOf.lacks(result.Err)
 }
 
-// Sync waits until the copy holds everything that was saved before the call, and returns its version, which is
-// never stale. It fails with ErrUnavailable if no quorum confirms that within two seconds.
+// Sync waits until the copy holds everything that was saved before the call, and all that its Client has given, and returns its version, which is
+// never stale. It fails with ErrUnavailable if no quorum confirms that within two seconds, or the copy then takes two more.
 func (c *Copy) Sync(ctx context.Context) (AsOf, error) {
 	ctx, cancel := c.client.untilClosed(ctx)
 	defer cancel()
 	err := c.follower.Barrier(ctx)
-	asOf := c.Version()
 	if err == nil {
-		asOf.Stale, asOf.Age = false, 0
-	} else if errors.Is(err, follow.ErrNoQuorum) {
+		return c.reachFloor(ctx)
+	}
+	if errors.Is(err, follow.ErrNoQuorum) {
 		if progress := c.follower.Progress(); progress.Denied {
 			err = fmt.Errorf("%w: %s", ErrDenied, progress.Why)
 		}
 		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	return asOf, err
+	return c.Version(), err
+}
+
+// reachFloor is for a copy that has passed a barrier. A wait that was long is repeated, as the client may have given newer versions meanwhile.
+func (c *Copy) reachFloor(ctx context.Context) (AsOf, error) {
+	waiting, cancel := context.WithTimeout(ctx, syncWithin)
+	defer cancel()
+	for ring := c.follower.Ring; ; {
+		began, floor := time.Now(), c.client.floor.Load()
+		_, _ = ring.Await(waiting, floor) // The newest version tells how that went.
+		v := ring.Latest()
+		of := stamp{v.View.Version(), v.Header.Root, v.Header.Time}
+		if of.version < floor {
+			return of.tag(true, 0), cmp.Or(ctx.Err(), fmt.Errorf("%w: the copy has not reached version %d, which its client has given", ErrUnavailable, floor))
+		}
+		if time.Since(began) < floorWithin/5 || of.version >= c.client.floor.Load() {
+			return c.client.giving(of.tag(false, 0)), nil
+		}
+	}
 }
 
 // Watch yields every change of a switch, a link, a policy or the plan after a version, and each

@@ -91,3 +91,22 @@ func TestWhatAStaleReadGaveIsFreshOnlyOnceItIsBacked(t *testing.T) {
 		}
 	})
 }
+
+// The barrier is passed at once, and its version is older than the read's.
+func TestSyncGivesNothingOlderThanARead(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		slowBlocks(cluster, 0)
+		c := open(t, cluster)
+		local := must.Get(c.Copy(t.Context()))
+		defer local.Close()
+		for _, s := range cluster.Servers[1:] {
+			s.Frozen = true
+		}
+		slowBlocks(cluster, time.Minute)
+		cluster.PortDown("w", "1")
+		read := must.Get(c.Version(t.Context(), client.At(2)))
+		if asOf, err := local.Sync(t.Context()); err == nil && asOf.Version < read.Version {
+			t.Errorf("after a read of version %d, it gave %+v", read.Version, asOf)
+		}
+	})
+}

@@ -5,15 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/cairn-sdn/cairn/internal/net/remote"
-	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -78,82 +77,6 @@ func (h head) admits(version uint64) bool {
 	return version == h.version || h.orLater && version > h.version
 }
 
-// sharedHeads lets concurrent reads share polls.
-type sharedHeads struct {
-	mu     sync.Mutex
-	newest *sharedHead
-	// decided is the outcome of the newest poll that has ended.
-	decided head
-}
-
-type sharedHead struct {
-	began time.Time
-	done  chan struct{}
-	head  head
-	err   error
-}
-
-// currentHead returns the outcome of a poll that began at most headReuse ago. If the controllers'
-// word for its freshness had run out by the time of this call, it polls again.
-func (c *Client) currentHead(ctx context.Context) (head, error) {
-	asked := time.Now()
-	h, err := c.headSince(ctx, asked.Add(-headReuse))
-	if err == nil && !h.stale && elapsed.Between(h.began, asked) > h.lease {
-		return c.headSince(ctx, asked)
-	}
-	return h, err
-}
-
-// headSince returns the outcome of a poll that began no earlier than since.
-func (c *Client) headSince(ctx context.Context, since time.Time) (head, error) {
-	return c.pollSince(since).await(ctx)
-}
-
-func (s *sharedHead) await(ctx context.Context) (head, error) {
-	select {
-	case <-s.done:
-		return s.head, s.err
-	case <-ctx.Done():
-		return head{}, ctx.Err()
-	}
-}
-
-// pollSince starts a poll, unless one began no earlier than since.
-func (c *Client) pollSince(since time.Time) *sharedHead {
-	c.heads.mu.Lock()
-	defer c.heads.mu.Unlock()
-	if shared := c.heads.newest; shared != nil && !shared.began.Before(since) {
-		return shared
-	}
-	shared := &sharedHead{began: time.Now(), done: make(chan struct{})}
-	c.heads.newest = shared
-	go func() {
-		defer close(shared.done)
-		shared.head, shared.err = c.pollNewestMembers("", c.poll(0))
-		if shared.err == nil && !shared.head.stale {
-			c.own.last.Store(nil)
-		}
-		c.heads.mu.Lock()
-		defer c.heads.mu.Unlock()
-		if !shared.head.began.Before(c.heads.decided.began) {
-			c.heads.decided = shared.head
-		}
-	}()
-	return shared
-}
-
-// leasedHead returns, without waiting, a poll whose word for freshness still holds.
-func (c *Client) leasedHead() (h head, ok bool) {
-	c.heads.mu.Lock()
-	h = c.heads.decided
-	c.heads.mu.Unlock()
-	if h.members != c.members.Load() || h.stale || elapsed.Between(h.began, time.Now()) > min(h.lease, headKept) {
-		return head{}, false
-	}
-	c.pollSince(time.Now().Add(-min(headRenewal, h.lease/2)))
-	return h, true
-}
-
 // poller asks all of m, of whom f may lie.
 type poller func(m *members, f, quorum int) (head, error)
 
@@ -184,16 +107,6 @@ func (c *Client) pollNewestMembers(from string, poll poller) (head, error) {
 	}
 }
 
-// ownHead returns the outcome of a poll that no other read shares.
-func (c *Client) ownHead(ctx context.Context, from string, poll poller) (head, error) {
-	own := &sharedHead{done: make(chan struct{})}
-	go func() {
-		defer close(own.done)
-		own.head, own.err = c.pollNewestMembers(from, poll)
-	}()
-	return own.await(ctx)
-}
-
 // orWithNewerMembers runs try, and again if it has failed for want of a change of membership. A plain
 // poll brings that from any member that is left, which a barrier or a question to one controller may not.
 func orWithNewerMembers[T any](ctx context.Context, c *Client, try func() (T, error)) (T, error) {
@@ -214,7 +127,10 @@ type headReply struct {
 }
 
 // poll asks for the versions, and says that one is in use unless that is 0.
-func (c *Client) poll(using uint64) poller {
+func (c *Client) poll(using uint64) poller { return c.pollTelling(using, func(interim) {}) }
+
+// pollTelling is poll, which also tells what it has while it waits only for controllers that are silent.
+func (c *Client) pollTelling(using uint64, tell func(interim)) poller {
 	return func(m *members, f, quorum int) (head, error) {
 		ctx, cancel := context.WithTimeout(c.ctx, headTimeout)
 		defer func() { time.AfterFunc(headLinger, cancel) }()
@@ -237,7 +153,7 @@ func (c *Client) poll(using uint64) poller {
 				incoming <- r
 			}()
 		}
-		err := h.collect(incoming, owing, f, quorum)
+		err := h.collect(incoming, owing, f, quorum, tell)
 		for p := range owing {
 			if h.stale {
 				c.redial(p)
@@ -249,23 +165,34 @@ func (c *Client) poll(using uint64) poller {
 
 // collect takes replies until h is fresh, or nobody else is likely to answer. Owing has since when each has been silent,
 // and is left with those that still are.
-func (h *head) collect(incoming <-chan headReply, owing map[*peer]time.Time, f, quorum int) error {
+func (h *head) collect(incoming <-chan headReply, owing map[*peer]time.Time, f, quorum int, tell func(interim)) error {
 	var replies []*pb.HeadResponse
 	var failures []error
 	patience := 2 * headTimeout // from when the poll began
-	giveUp := time.NewTimer(patience)
-	defer giveUp.Stop()
-waiting:
+	wake := time.NewTimer(patience)
+	defer wake.Stop()
 	for h.stale && len(owing) > 0 {
-		var r headReply
-		select {
-		case r = <-incoming:
-		case <-giveUp.C:
-			break waiting
+		wait := patience - time.Since(h.began)
+		if wait <= 0 {
+			silent, reach := slices.MaxFunc(slices.Collect(maps.Values(owing)), time.Time.Compare), reachWithin
+			if len(replies) <= f { // They may all be liars'.
+				reach = headTimeout
+			}
+			if wait = reach - time.Since(silent); wait <= 0 {
+				break
+			}
+			so := interim{*h, silent.Add(reachWithin)}
+			so.replies = slices.Clone(h.replies)
+			tell(so)
 		}
-		if delete(owing, r.from); r.err != nil {
-			failures = append(failures, r.err)
-		} else {
+		wake.Reset(wait)
+		select {
+		case <-wake.C:
+		case r := <-incoming:
+			if delete(owing, r.from); r.err != nil {
+				failures = append(failures, r.err)
+				break
+			}
 			replies, h.replies, h.took = append(replies, r.HeadResponse), append(h.replies, r), time.Since(h.began)
 			h.judge(replies, f, quorum)
 			if r.Stale && count(replies, (*pb.HeadResponse).GetStale) == f+1 {
@@ -274,14 +201,6 @@ waiting:
 				patience = headGrace + 5*h.took
 			}
 		}
-		wait, reach := patience-time.Since(h.began), reachWithin
-		if len(replies) <= f { // They may all be liars'.
-			reach = headTimeout
-		}
-		for _, since := range owing {
-			wait = max(wait, reach-time.Since(since))
-		}
-		giveUp.Reset(wait)
 	}
 	if !h.stale {
 		h.replies = nil

@@ -104,7 +104,7 @@ func TestAPollIsNotSharedPastItsLease(t *testing.T) {
 func TestAPollThatHearsNothingAtAllSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := &head{stale: true, began: time.Now()}
-		err := h.collect(nil, map[*peer]time.Time{new(peer): h.began}, 2, 5)
+		err := h.collect(nil, map[*peer]time.Time{new(peer): h.began}, 2, 5, nil)
 		if !errors.Is(err, ErrUnavailable) || !strings.HasSuffix(err.Error(), "no controller answered") {
 			t.Errorf("the error is %v", err)
 		}

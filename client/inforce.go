@@ -33,7 +33,7 @@ func (e *NotInForceError) Error() string {
 	}
 	s := e.Waiting[0]
 	why := "it still has its former rules"
-	if slices.Contains([]string{"down", "breach", "unknown"}, s.State) || s.Reason == fabric.NotRaised.Name() {
+	if !carries(s) || s.Reason == fabric.NotRaised.Name() {
 		why = fmt.Sprintf("at %s, %s", strings.TrimSuffix(s.Switch+":"+s.Port, ":"), s.Why)
 	}
 	if more := len(e.Waiting) - 1; more > 0 {
@@ -45,8 +45,7 @@ func (e *NotInForceError) Error() string {
 func (e *NotInForceError) Unwrap() error { return e.Err }
 
 // WaitInForce waits until some services that a write has put are in force: every switch of each one's path has reported the rules
-// of that definition, and they lead to its last switch. It returns a version by which each was so. Whether they then carry traffic
-// also depends on links and ports, which their status shows.
+// of that definition, they lead to its last switch, and its links and ports are up. It returns a version by which each was so.
 //
 // It fails if a recovery has lost the write, with ErrReplaced, or with a *NotInForceError once the context ends, so give that a deadline.
 func (a *Application) WaitInForce(ctx context.Context, saved Saved, names ...string) (AsOf, error) {
@@ -81,11 +80,15 @@ func (a *Application) WaitInForce(ctx context.Context, saved Saved, names ...str
 	}
 }
 
+func carries(s *ServiceStatus) bool {
+	return !slices.Contains([]string{"down", "breach", "unknown"}, s.State)
+}
+
 func notInForce(statuses map[string]*ServiceStatus, names []string, saved Saved) (waiting []*ServiceStatus, _ error) {
 	for _, name := range names {
 		if s := statuses[name]; s == nil || s.Revision > saved.Revision {
 			return nil, fmt.Errorf("service %s: %w", name, ErrReplaced)
-		} else if !s.InForce {
+		} else if !s.InForce || !carries(s) {
 			waiting = append(waiting, s)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/entries"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
@@ -171,6 +172,21 @@ func TestAWaitListsFewServicesButItsOwn(t *testing.T) {
 		}
 		if _, err := s.wait(time.Second, saved, names...); err != nil || most.Load() == 0 || most.Load() > 2000 {
 			t.Errorf("got %v, by answers of up to %d bytes", err, most.Load())
+		}
+	})
+}
+
+func TestAWaitFailsForAServiceWhosePortIsNotAdopted(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		s, put, stop := newShop(t, cluster), create(0), cluster.SaveWrites()
+		put.Put.To, put.Put.ToMac = &client.ServiceEnd{Switch: "w", Port: "slip"}, "06:00:00:00:00:02"
+		saved := must.Get(s.app.Write(t.Context(), put))
+		stop()
+		s.lay("s0")
+		cluster.SetFlow("w", segment.Condition{Kind: segment.PortMissing, Port: "slip"}.Entry().Flow())
+		_, err := s.wait(time.Second, saved, "s0")
+		if left, is := errors.AsType[*client.NotInForceError](err); !is || !left.Waiting[0].InForce || !strings.Contains(err.Error(), "at w:slip") {
+			t.Errorf("got %v", err)
 		}
 	})
 }

@@ -15,6 +15,8 @@ const (
 	readAttempts = 3
 	retryPause   = 30 * time.Millisecond
 	roomPause    = 500 * time.Millisecond
+	// A controller that has started shows no version for a second, or until it has caught up. A read that needs it asks again for up to startWithin.
+	startWithin, startPause = 10 * time.Second, 100 * time.Millisecond
 	// savedWithin is how long an answer of a version past the poll's waits for that to be saved, before it is tagged stale.
 	savedWithin = 250 * time.Millisecond
 )
@@ -140,6 +142,9 @@ func (c *Client) read(ctx context.Context, o readOptions, fetch fetcher) (AsOf, 
 		switch {
 		case mayPass(err) && h.lackedRoom(err) && time.Since(began) < holdAtMost:
 			elapsed.Pause(ctx, roomPause)
+		case mayPass(err) && h.hasStarter() && time.Since(began) < startWithin:
+			attempt = max(attempt, 2)
+			elapsed.Pause(ctx, startPause)
 		case mayPass(err) && attempt < readAttempts:
 			attempt++
 			elapsed.Pause(ctx, retryPause)
@@ -156,15 +161,19 @@ func notCurrent(version uint64) error {
 // choose returns the head with the lowest version that a read may be of. That is not below the floor, unless
 // the poll is stale, and nobody in reach has the floor or the first attempt has failed.
 func (c *Client) choose(ctx context.Context, o readOptions, first bool) (h head, err error) {
+	haste := byDeadline
+	if first { // If the few that have replied are liars, the next attempt waits longer for the rest.
+		haste = onceSettled
+	}
 	switch {
 	case o.barrier():
 		h, err = orWithNewerMembers(ctx, c, func() (head, error) { return c.barrier(ctx, o.from) })
 	case o.from != "":
 		h, err = orWithNewerMembers(ctx, c, func() (head, error) { return c.ownHead(ctx, o.from, c.poll(o.at)) })
 	case o.at != 0 && c.uses.due(o.at):
-		h, err = c.ownHead(ctx, "", c.poll(o.at))
+		h, err = c.ownPoll("", func(own *sharedHead) poller { return c.pollTelling(o.at, own.tell) }).await(ctx, haste)
 	default:
-		h, err = c.currentHead(ctx)
+		h, err = c.headIn(ctx, haste)
 	}
 	switch {
 	case err != nil:

@@ -97,6 +97,11 @@ func (h head) holders() (peers []*peer) {
 	return peers
 }
 
+// hasStarter reports whether a controller has told a stale poll that it shows no version yet.
+func (h head) hasStarter() bool {
+	return slices.ContainsFunc(h.replies, func(r headReply) bool { return r.Version == 0 })
+}
+
 // inReach returns how many controllers have h's version, or will in a moment, as far as the poll shows.
 func (h head) inReach() int {
 	if h.replies == nil {

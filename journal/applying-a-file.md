@@ -25,3 +25,5 @@ No conditions on revisions are sent. They hold only within one write, and a seco
 ## A draft with nothing to change
 
 It exits with 1 in the release, and scripts run `draft && sign`. So succeeding is a flag, `--if-changed`, and not the default.
+
+**Since then** the order has changed, and the command writes before it compares: see [commands-that-stand](commands-that-stand.md).

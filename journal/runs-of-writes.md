@@ -39,3 +39,5 @@ So two busy holders pay for their order with 28% more numbers, and one pays noth
 **A wrong guess.** At first a write named its predecessor even if that had been given up. The filler then took that number, and the write was signed twice. It now begins a new run.
 
 Until an upgrade is final the nonce does nothing, so the client keeps the earlier check.
+
+**Since then** no write with operations leaps: see [taking-turns-with-a-key](taking-turns-with-a-key.md).

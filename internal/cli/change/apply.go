@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
@@ -149,6 +150,8 @@ type Drafter func(base *plan.Plan, now time.Time) (*Proposal, error)
 
 // CommitOnCall drafts, signs and applies an on-call change. It starts again only if another change is known to
 // have come first, and never so as to end a drain that the first draft would not have ended.
+//
+// If there is nothing to change it commits an empty change, and then gives ErrEmpty. That takes the turn of any drain that is still on its way.
 func CommitOnCall(ctx context.Context, cluster Cluster, key keys.Private[keys.OnCall], draft Drafter, guards ...Guard) (*Proposal, client.AsOf, error) {
 	var meant []plan.Drain
 	for first := true; ; first = false {
@@ -157,6 +160,10 @@ func CommitOnCall(ctx context.Context, cluster Cluster, key keys.Private[keys.On
 			return nil, asOf, err
 		}
 		p, err := draft(base, asOf.Time)
+		idle := errors.Is(err, ErrEmpty)
+		if idle {
+			p, err = onCall(base, asOf.Time, new(pb.PlanEdit))
+		}
 		if err != nil {
 			return nil, asOf, err
 		}
@@ -170,7 +177,11 @@ func CommitOnCall(ctx context.Context, cluster Cluster, key keys.Private[keys.On
 		}
 		p.Change.SignOnCall(key)
 		a := attempt{Proposal: p, cluster: cluster, guards: guards, unseen: true}
-		if asOf, err = a.run(ctx); !errors.Is(err, plan.ErrSpent) {
+		switch asOf, err = a.run(ctx); {
+		case errors.Is(err, plan.ErrSpent) || idle && errors.Is(err, ErrHidden):
+		case idle && err == nil:
+			return p, asOf, ErrEmpty
+		default:
 			return p, asOf, err
 		}
 	}

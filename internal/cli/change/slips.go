@@ -43,6 +43,18 @@ func CheckNames(earlier, n *netfile.Network) error {
 	return Together(append(doubts, objectTo("alike", alike, "the ducts %s may be one, as a spreadsheet or a script has saved it; as two, they could protect each other", some(alike, "; ")))...)
 }
 
+// CheckEmptied objects to a table that had several rows and has none, as after an export that failed.
+func CheckEmptied(earlier, n *netfile.Network) error {
+	emptied := func(file string, had, has int) error {
+		if had < 2 || has > 0 {
+			return nil
+		}
+		return objectTo("emptied", []string{file}, "%s has no rows, so the change would remove all %d that the plan has", file, had)
+	}
+	return Together(emptied(netfile.LinksFile, len(earlier.Links), len(n.Links)),
+		emptied(netfile.PoliciesFile, len(earlier.Policies), len(n.Policies)), emptied(netfile.ServicesFile, len(earlier.Services), len(n.Services)))
+}
+
 // CheckColumns objects to the columns that were not read, and may have been meant to limit a service or a policy.
 func CheckColumns(n *netfile.Network) error {
 	var columns []string

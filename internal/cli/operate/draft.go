@@ -154,13 +154,6 @@ func checkLife(life time.Duration) error {
 	return nil
 }
 
-// nothingToChange has the form of a review with no differences.
-type nothingToChange struct {
-	Differences []change.Line `json:"differences"`
-}
-
-func (nothingToChange) print(line printer) { line("%s", change.ErrEmpty) }
-
 func (connect Connect) draft() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "draft FILE",
@@ -181,7 +174,7 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 	var roundTrip time.Duration
 	roundTripFlag(flags, &roundTrip)
 	note, life := draftFlags(cmd)
-	leave := forcing(cmd, "draft it even if a folder may undo newer changes, the new wiring ends a drain, a region looks mistyped, a port is named like 12.0, or a column of the services or policies is not read")
+	leave := forcing(cmd, "draft it even if a folder may undo newer changes or has a table with no rows, the new wiring ends a drain, a region looks mistyped, a port is named like 12.0, or a column of the services or policies is not read")
 	ifChanged := flags.Bool("if-changed", false, "with nothing to change, say so, write no file, and succeed")
 	values := make([]*[]string, len(wishes))
 	for i, w := range wishes {
@@ -229,6 +222,11 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 		objections = append(objections, checkFolder())
 		p, err := d.Finish(*note)
 		if *ifChanged && errors.Is(err, change.ErrEmpty) && change.Together(objections...) == nil {
+			if from.desk != "" {
+				if err := connect.checkStanding(cmd.Context(), base); err != nil {
+					return err
+				}
+			}
 			return show(nothingToChange{[]change.Line{}})
 		}
 		if err != nil { // An objection may explain it, as that to an old folder does.

@@ -84,7 +84,7 @@ func setNetwork(cmd *cobra.Command, d *change.Draft, base *plan.Plan, dir string
 		}
 	}
 	d.SetNetwork(n)
-	rows := change.Together(change.CheckFloors(present, n), change.CheckColumns(n))
+	rows := change.Together(change.CheckFloors(present, n), change.CheckColumns(n), change.CheckEmptied(present, n))
 
 	origin := filepath.Join(dir, netfile.OriginDir)
 	stamp, err := os.ReadFile(netfile.OriginStamp(dir))

@@ -295,6 +295,9 @@ says whether the switches have reported that it is in force.`,
 			err := leave.during(cluster.Desk.Objections("apply", p.Change.Digest().String()), func() (err error) {
 				asOf, err = change.Apply(ctx, cluster, p, func(ctx context.Context, p *change.Proposal) error {
 					return leave.overrule(judge(ctx, cluster, p, leave.force))
+				}, func(_ context.Context, p *change.Proposal) error {
+					_ = cluster.Desk.NoteSent(p.Change) // A full disk must not hold up a change. Its receipt then fails too, with a warning.
+					return nil
 				})
 				return err
 			})
@@ -304,6 +307,7 @@ says whether the switches have reported that it is in force.`,
 				return err
 			}
 			cluster.certified(cmd, p)
+			cluster.Desk.ForgetSent(p.Change.Follows)
 			o := outcomeOf(p, asOf)
 			o.Enforcement = awaitEnforcement(ctx, cluster, p.Base, p.Next)
 			if err := show(o); err != nil {

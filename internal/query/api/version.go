@@ -18,6 +18,9 @@ import (
 // awaitVersion is how long a request waits for a version that others have already.
 const awaitVersion = time.Second
 
+// awaitFirst is how long a request waits at a controller that has started. That shows no version for a second, or until it has caught up.
+const awaitFirst = 5 * time.Second
+
 // awaitRecovered leaves a request a third of its time.
 const awaitRecovered = requestTimeout * 2 / 3
 
@@ -41,8 +44,13 @@ func (c Config) Version(ctx context.Context, number uint64, patience time.Durati
 	return v, nil
 }
 
-// newest waits for the recovered view if a recovery has given up all that the server holds.
+// newest waits for the first version of a controller that has started, and for the recovered view if a recovery has given up all that the server holds.
 func (c Config) newest(ctx context.Context) (*versions.Version, error) {
+	if c.Offer != nil && c.Ring.Latest() == nil {
+		starting, cancel := context.WithTimeout(ctx, awaitFirst)
+		_, _ = c.Ring.Await(starting, 0) // Any version ends the wait.
+		cancel()
+	}
 	v := c.Ring.Latest()
 	if v == nil {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this server holds no certified version yet"))

@@ -19,9 +19,13 @@ func (f Folder) Objections(command ...string) Objections {
 	if f == "" {
 		return ""
 	}
-	// They are not among the receipts, since each file there may be given to a recovery.
+	return Objections(f.beside("objections", fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q", command)))))
+}
+
+// beside returns the path of a note of some kind. It is not among the receipts, since each file there may be given to a recovery.
+func (f Folder) beside(kind, name string) string {
 	receipts, cluster := filepath.Split(string(f))
-	return Objections(filepath.Join(filepath.Dir(filepath.Clean(receipts)), "objections", cluster, fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q", command)))))
+	return filepath.Join(filepath.Dir(filepath.Clean(receipts)), kind, cluster, name)
 }
 
 // Read returns the harms, or nil if the command has not been refused.
