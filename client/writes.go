@@ -249,11 +249,12 @@ func (n *numbering) patience() time.Duration {
 func (n *numbering) arrive(a arrival) {
 	a.recall()
 	n.convoys = slices.DeleteFunc(n.convoys, func(c *convoy) bool { return c == a.convoy })
-	if a.err == nil {
+	switch {
+	case a.err == nil:
 		n.hear(a)
-	} else if cmp.Or(a.writes...) == nil {
+	case cmp.Or(a.writes...) == nil:
 		n.turnAway(fmt.Errorf("nothing was sent, as an earlier write's number is still open: %w", a.err), time.Now().Add(-confirmTimeout))
-	} else if a.first < n.runEnd && n.runEnd <= a.end() { // Its numbers are likely to be filled.
+	case a.first < n.runEnd && n.runEnd <= a.end(): // Its numbers are likely to be filled.
 		n.runEnd = 0
 	}
 	for i, w := range a.writes {

@@ -42,7 +42,7 @@ func (r *Rehearsal) Try(writes [][]*pb.Operation) (outcomes []fact.Outcome, _ er
 			return nil, fmt.Errorf("a rehearsal: %w", err)
 		}
 		outcome := must(fact.DecodeOutcome(ed.record(fact.OutcomeKey(g.ID, w.Number))))
-		if outcomes = append(outcomes, outcome); outcome.Refusal != 0 {
+		if outcomes = append(outcomes, outcome); outcome.Result != pb.WriteResult_WRITE_RESULT_APPLIED {
 			break
 		}
 	}
