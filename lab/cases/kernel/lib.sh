@@ -7,7 +7,7 @@ if [ "$CAIRN_DATAPATH" != system ]; then
 	for p in qemu-system-x86_64 /bin/busybox cpio depmod; do command -v $p > /dev/null || { echo "SET-UP FAILED: no $p"; exit 2; }; done
 	vm=${KERNEL:-$(mktemp -d)}; [ -n "$KERNEL" ] || trap 'rm -rf "$vm"' EXIT
 	mkdir -p "$vm"/{bin,cases/kernel} && cp "$1"/cairn{,ctl,-agent} "$CASES/../../deploy/cable-filters" "$vm/bin" &&
-		cp -r "$CASES/kernel" "$vm/cases" && mkdir -p "$vm/cases/ovs" && cp "$CASES"/ovs/*.{sh,py} "$vm/cases/ovs" || exit 2
+		cp -r "$CASES"/{kernel,verdicts.sh} "$vm/cases" && mkdir -p "$vm/cases/ovs" && cp "$CASES"/ovs/*.{sh,py} "$vm/cases/ovs" || exit 2
 	bash "$CASES/../ovs/trial/kernel.sh" "$vm" env CONTROL="$CONTROL" bash "cases/kernel/$(basename "$(dirname "$(realpath "$0")")")/run.sh" bin | tee "$vm/out"
 	grep -q '^RIGHT: ' "$vm/out" && exit 0
 	grep -q '^BUG: ' "$vm/out" && exit 1
