@@ -19,7 +19,7 @@ A model read every command and every writing call of the Go client for both.
 
 | Command | Success stands? | Destroys only what was meant? |
 |---|---|---|
-| `drain` | Yes: it always commits a change, which takes the turn of any earlier one. | **It took over another crew's drain** of a link that a duct shares. Fixed. To cut one short needs `--force`. |
+| `drain` | Yes: it always commits a change, which takes the turn of any earlier one. | **It took over another crew's drain** of a link that a duct shares. [Fixed](bugs/undrain-duct-ends-other-drains.md). To cut one short needs `--force`. |
 | `undrain` | **No**, if it found nothing to end. It [now commits](bugs/undrain-lets-dead-drain-land.md) an empty change. | **No**, for ducts. Fixed, likewise. |
 | `plan draft` | It writes a file that names the plan which it follows. "Nothing to change" exits with 1. | **A table with no rows removed all**, as the manual said. It now needs `--force`. Other flags replace one thing, and the signers see each difference. |
 | `plan draft --if-changed` | **No**: it succeeded on a stale plan, and while a killed `plan apply` was on its way. It [now reads](bugs/draft-succeeds-on-old-plan.md) linearizably, and knows what its own desk has sent. | |

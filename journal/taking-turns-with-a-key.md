@@ -21,7 +21,7 @@ Times are on the fake clock. *Equal* is one write beside a holder that writes 10
 | A holder that loses its number pauses for as long as the numbers jumped | yes | Not built. A jump does not tell a request from a batch, so the starved holder would pause too. | |
 | **Empty writes ask for a turn** | yes | 0.94 to 1.10 s | gets through |
 
-**A wrong guess.** Anchored leaps passed every test that there was. They failed the first with unequal distances: the near holder begins its new run before the far one's second leap arrives, every time. The code is in ANCHOR.
+**A wrong guess.** Anchored leaps passed every test that there was. They failed the first with unequal distances: the near holder begins its new run before the far one's second leap arrives, every time. The code is in f5a598a4.
 
 ## The choice
 

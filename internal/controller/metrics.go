@@ -172,7 +172,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		for _, id := range down[:min(len(down), maxNamedLinks)] {
 			emit(prometheus.GaugeValue, prometheus.Labels{"link": p.LinkText(p.Link(id))}, "cairn_link_down", "1 for a planned link that is down, and not drained. At most 100 are named.", 1)
 		}
-		for _, d := range p.Drains() {
+		for _, d := range p.LastDrains() {
 			if d.Holds(now) {
 				emit(prometheus.GaugeValue, prometheus.Labels{"switch": p.Switch(d.Switch).Name, "port": d.Port}, "cairn_drain_remaining_seconds",
 					"The time until the drain runs out. The port is empty for a whole switch.", float64(d.Until-now)/1e6)

@@ -84,9 +84,9 @@ func (m *model) replan() {
 	for link := range m.plan.links {
 		m.reprice(link)
 	}
-	for _, d := range m.plan.drains {
-		if d.Until > m.time {
-			m.expiry = min(m.expiry, d.Until)
+	for at := range m.plan.drains {
+		if until := m.plan.drainedUntil(at); until > m.time {
+			m.expiry = min(m.expiry, until)
 		}
 	}
 }
@@ -128,7 +128,7 @@ func (m *model) usableCost(link int) uint32 {
 	l := m.plan.links[link]
 	cost := m.upCost(l.ends[0], l.ends[1])
 	for _, end := range l.ends {
-		if s := m.plan.switches[end.sw]; s.revoked || s.isContested() || m.plan.drains[end].GetUntil() > m.time || m.plan.drains[port{sw: end.sw}].GetUntil() > m.time {
+		if s := m.plan.switches[end.sw]; s.revoked || s.isContested() || m.plan.drainedUntil(end) > m.time || m.plan.drainedUntil(port{sw: end.sw}) > m.time {
 			return 0
 		}
 	}

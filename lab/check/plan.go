@@ -65,8 +65,8 @@ type plan struct {
 	linkAt   map[port]int
 	policies map[[2]string]string
 	onCall   map[string]bool
-	// drains holds each drain by its target. A port with no name stands for its whole switch.
-	drains map[port]*pb.PlanDrain
+	// drains holds each drain by its target, and then by its duct. A port with no name stands for its whole switch.
+	drains map[port]map[string]*pb.PlanDrain
 	facts  *planFacts
 
 	segments segmentFacts
@@ -94,7 +94,7 @@ func (c *checker) found(dir string) error {
 	}
 	p := &plan{
 		promise: defaultPromise, named: map[string]uint32{}, linkAt: map[port]int{},
-		policies: map[[2]string]string{}, onCall: map[string]bool{}, drains: map[port]*pb.PlanDrain{},
+		policies: map[[2]string]string{}, onCall: map[string]bool{}, drains: map[port]map[string]*pb.PlanDrain{},
 		facts: newPlanFacts(digest, genesis.Founded),
 
 		applications: map[string]*application{}, starting: map[uint32]map[string]*service{}, atPort: map[port]map[*service]bool{}, firstSwitch: map[string]uint32{}, lines: map[string]*service{},
@@ -175,7 +175,11 @@ func (p *plan) edit(e *pb.PlanEdit) (err error) {
 	}
 	for _, d := range e.Drains {
 		p.undrain(d.Target)
-		p.drains[port{d.Target.GetSwitch(), d.Target.GetPort()}] = d
+		at := port{d.Target.GetSwitch(), d.Target.GetPort()}
+		if p.drains[at] == nil {
+			p.drains[at] = map[string]*pb.PlanDrain{}
+		}
+		p.drains[at][d.Target.GetDuct()] = d
 	}
 	return err
 }
@@ -222,9 +226,17 @@ func (p *plan) rewire(unwire []*pb.PlanPort, wire []*pb.PlanLink) (err error) {
 // undrain lifts a drain. A link's may have been set from either end.
 func (p *plan) undrain(target *pb.PlanPort) {
 	at := port{target.GetSwitch(), target.GetPort()}
-	delete(p.drains, at)
+	delete(p.drains[at], target.GetDuct())
 	if i, wired := p.linkAt[at]; wired {
-		delete(p.drains, p.links[i].ends[0])
-		delete(p.drains, p.links[i].ends[1])
+		delete(p.drains[p.links[i].ends[0]], target.GetDuct())
+		delete(p.drains[p.links[i].ends[1]], target.GetDuct())
 	}
+}
+
+// drainedUntil returns when the last drain that was set at a port or switch ends, or 0.
+func (p *plan) drainedUntil(at port) (until int64) {
+	for _, d := range p.drains[at] {
+		until = max(until, d.Until)
+	}
+	return until
 }

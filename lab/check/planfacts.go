@@ -164,15 +164,22 @@ func (p *plan) headRecord() []byte {
 	head := p.facts.head
 	head.Drains = nil
 	// A link's drain stands under its lower end.
-	drains := map[port]*pb.PlanDrain{}
-	for at, d := range p.drains {
+	drains := map[port]map[string]*pb.PlanDrain{}
+	for at, byDuct := range p.drains {
 		if i, wired := p.linkAt[at]; wired {
 			at = slices.MinFunc(p.links[i].ends[:], port.compare)
 		}
-		drains[at] = &pb.PlanDrain{Target: &pb.PlanPort{Switch: at.sw, Port: at.name}, Until: d.Until, Reason: d.Reason}
+		if drains[at] == nil {
+			drains[at] = map[string]*pb.PlanDrain{}
+		}
+		for duct, d := range byDuct {
+			drains[at][duct] = &pb.PlanDrain{Target: &pb.PlanPort{Switch: at.sw, Port: at.name, Duct: duct}, Until: d.Until, Reason: d.Reason}
+		}
 	}
 	for _, at := range slices.SortedFunc(maps.Keys(drains), port.compare) {
-		head.Drains = append(head.Drains, drains[at])
+		for _, duct := range slices.Sorted(maps.Keys(drains[at])) {
+			head.Drains = append(head.Drains, drains[at][duct])
+		}
 	}
 	return encoded(head)
 }

@@ -1128,9 +1128,12 @@ func (x *PlanPosition) GetLon() float64 {
 
 // PlanPort is a port, or in a drain with no port, a whole switch.
 type PlanPort struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Switch        uint32                 `protobuf:"varint,1,opt,name=switch,proto3" json:"switch,omitempty"`
-	Port          string                 `protobuf:"bytes,2,opt,name=port,proto3" json:"port,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Switch uint32                 `protobuf:"varint,1,opt,name=switch,proto3" json:"switch,omitempty"`
+	Port   string                 `protobuf:"bytes,2,opt,name=port,proto3" json:"port,omitempty"`
+	// Only in a drain, and from rules version 5: the duct for whose sake the link is drained.
+	// A link has a drain for each such duct, and one with none.
+	Duct          string `protobuf:"bytes,3,opt,name=duct,proto3" json:"duct,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1178,13 @@ func (x *PlanPort) GetSwitch() uint32 {
 func (x *PlanPort) GetPort() string {
 	if x != nil {
 		return x.Port
+	}
+	return ""
+}
+
+func (x *PlanPort) GetDuct() string {
+	if x != nil {
+		return x.Duct
 	}
 	return ""
 }
@@ -2243,10 +2253,11 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x06revoke\x18\x06 \x01(\bR\x06revoke\"2\n" +
 	"\fPlanPosition\x12\x10\n" +
 	"\x03lat\x18\x01 \x01(\x01R\x03lat\x12\x10\n" +
-	"\x03lon\x18\x02 \x01(\x01R\x03lon\"6\n" +
+	"\x03lon\x18\x02 \x01(\x01R\x03lon\"J\n" +
 	"\bPlanPort\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\rR\x06switch\x12\x12\n" +
-	"\x04port\x18\x02 \x01(\tR\x04port\"\x9c\x01\n" +
+	"\x04port\x18\x02 \x01(\tR\x04port\x12\x12\n" +
+	"\x04duct\x18\x03 \x01(\tR\x04duct\"\x9c\x01\n" +
 	"\bPlanLink\x12\f\n" +
 	"\x01a\x18\x01 \x01(\rR\x01a\x12\x15\n" +
 	"\x06a_port\x18\x02 \x01(\tR\x05aPort\x12\f\n" +

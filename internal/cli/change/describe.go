@@ -241,7 +241,7 @@ func (d *describer) drains(edit *pb.PlanEdit, ends []plan.Drain) {
 		d.add(Removed, "drain", "%s", d.old.DrainText(ended))
 	}
 	for _, target := range edit.Undrain {
-		d.add(Removed, "drain", "%s", d.next.TargetText(ident.Switch(target.Switch), target.Port))
+		d.add(Removed, "drain", "%s", d.next.DrainedText(plan.ParseDrain(&pb.PlanDrain{Target: target})))
 	}
 	for _, wire := range edit.Drains {
 		d.add(Added, "drain", "%s", d.next.DrainText(plan.ParseDrain(wire)))

@@ -21,7 +21,7 @@ func Drain(base *plan.Plan, now time.Time, target netfile.Port, length time.Dura
 	return drain(base, now, []plan.Drain{d}, length, reason)
 }
 
-// DrainDuct is Drain for every link in a duct. Each gets a drain of its own.
+// DrainDuct is Drain for every link in a duct. Each gets a drain for that duct, beside any others that it has.
 func DrainDuct(base *plan.Plan, now time.Time, duct string, length time.Duration, reason string) (*Proposal, error) {
 	aimed, err := aimAtDuct(base, duct)
 	if err != nil {
@@ -43,40 +43,13 @@ func drain(base *plan.Plan, now time.Time, aimed []plan.Drain, length time.Durat
 	return onCall(base, now, edit)
 }
 
-// Undrain returns the on-call change that ends a drain. It gives ErrEmpty if there is none.
-func Undrain(base *plan.Plan, now time.Time, target netfile.Port) (*Proposal, error) {
-	d, err := Aim(base, target)
-	if err != nil {
-		return nil, err
-	}
-	return undrain(base, now, []plan.Drain{d})
-}
-
-// UndrainDuct is Undrain for every link in a duct.
-func UndrainDuct(base *plan.Plan, now time.Time, duct string) (*Proposal, error) {
-	aimed, err := aimAtDuct(base, duct)
-	if err != nil {
-		return nil, err
-	}
-	return undrain(base, now, aimed)
-}
-
-func undrain(base *plan.Plan, now time.Time, aimed []plan.Drain) (*Proposal, error) {
-	edit := new(pb.PlanEdit)
-	for _, d := range aimed {
-		if _, ok := drainOf(base, d, now); ok {
-			edit.Undrain = append(edit.Undrain, d.Wire().Target)
-		}
-	}
-	if len(edit.Undrain) == 0 {
-		return nil, ErrEmpty
-	}
-	return onCall(base, now, edit)
-}
-
 func aimAtDuct(base *plan.Plan, duct string) (aimed []plan.Drain, _ error) {
 	for _, id := range base.LinksIn(duct) {
-		aimed = append(aimed, plan.Drain{Switch: base.Link(id).A, Port: base.Link(id).APort})
+		d := plan.Drain{Switch: base.Link(id).A, Port: base.Link(id).APort}
+		if base.DrainsNameDucts() {
+			d.Duct = duct
+		}
+		aimed = append(aimed, d)
 	}
 	if len(aimed) == 0 {
 		return nil, fmt.Errorf("no link of the plan lies in a duct named %.80q", duct)
@@ -101,10 +74,10 @@ func (ds Drains) Covers(l plan.Link) bool {
 	return slices.ContainsFunc(ds, func(d plan.Drain) bool { return d.Covers(l) })
 }
 
-// drainOf returns the drain that holds on the same target as d.
+// drainOf returns the drain that holds on the same target as d, for the same duct.
 func drainOf(p *plan.Plan, d plan.Drain, now time.Time) (plan.Drain, bool) {
 	for _, x := range p.Drains() {
-		if x.Switch == d.Switch && x.Port == d.Port && x.Holds(now.UnixMicro()) {
+		if x.SameTarget(d) && x.Duct == d.Duct && x.Holds(now.UnixMicro()) {
 			return x, true
 		}
 	}

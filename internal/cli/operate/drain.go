@@ -41,13 +41,18 @@ func (connect Connect) drain() *cobra.Command {
 
 func (connect Connect) undrain() *cobra.Command {
 	cmd := &cobra.Command{Use: "undrain {SWITCH [PORT] | --duct NAME} --key KEY", Short: "End a drain before it expires"}
+	leave := forcing(cmd, "end a link's drains for its ducts, or with --duct the links' own drains, if it has no others to end")
+	var drafted time.Time
+	var duct string
 	draft := func(base *plan.Plan, now time.Time, at target) (*change.Proposal, error) {
-		if at.duct != "" {
+		if drafted, duct = now, at.duct; duct != "" {
 			return change.UndrainDuct(base, now, at.duct)
 		}
 		return change.Undrain(base, now, at.Port)
 	}
-	return connect.onCall(cmd, draft, new(consent), new(false), func(context.Context, Cluster, *change.Proposal) error { return nil })
+	return connect.onCall(cmd, draft, leave, new(false), func(_ context.Context, _ Cluster, p *change.Proposal) error {
+		return leave.overrule(change.CheckUndrain(p, drafted, duct))
+	})
 }
 
 // target is a switch, a port or a duct.
@@ -133,7 +138,11 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 				}
 				cluster.certified(cmd, p)
 				if !*wait {
-					return show(outcomeOf(p, asOf))
+					o := outcomeOf(p, asOf)
+					if begun, _ := p.Drains(); len(begun) == 0 { // The change has been parsed before.
+						o.StillDrained = p.StillDrained(asOf.Time)
+					}
+					return show(o)
 				}
 				timeout, _ := cmd.Flags().GetDuration("timeout") // The flag exists.
 				left, err := awaitLeaving(whole, cluster, p, timeout)

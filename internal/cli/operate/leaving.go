@@ -7,10 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 )
+
+// linksAtOnce is how many drained links are asked about together.
+const linksAtOnce = 8
 
 // drained is the outcome of a drain that was waited for.
 type drained struct {
@@ -54,14 +59,29 @@ func crossing(ctx context.Context, cluster Cluster, p *change.Proposal) (names [
 		return nil, err
 	}
 	version := client.Linearizable()
-	for _, d := range drains {
-		sw := p.Next.Switch(d.Switch).Name
-		services, asOf, err := cluster.ServicesVia(ctx, sw, d.Port, version)
+	if len(drains) > 1 {
+		held, err := cluster.Hold(ctx, version)
 		if err != nil {
 			return nil, err
 		}
-		version = client.At(asOf.Version)
-		for _, s := range services {
+		defer cluster.Release(held.Version)
+		version = client.At(held.Version)
+	}
+	found := make([][]*client.ServiceStatus, len(drains))
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(linksAtOnce)
+	for i, d := range drains {
+		asking.Go(func() (err error) {
+			found[i], _, err = cluster.ServicesVia(ctx, p.Next.Switch(d.Switch).Name, d.Port, version)
+			return err
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return nil, err
+	}
+	for i, d := range drains {
+		sw := p.Next.Switch(d.Switch).Name
+		for _, s := range found[i] {
 			if stopped := d.Port == "" && len(s.Path) == 0 && (s.From == sw || s.To == sw); !stopped {
 				names = append(names, path.Join(s.Application, s.Name))
 			}

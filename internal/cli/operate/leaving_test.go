@@ -51,8 +51,9 @@ func TestADrainWaitsUntilNoServiceCrossesIt(t *testing.T) {
 	if s.says("cairnctl drain --duct north --wait"+onCallKey, "The traffic has left"); looks != 3 {
 		t.Errorf("it looked %d times", looks)
 	}
+	s.says("cairnctl undrain --duct north" + onCallKey)
 	for want, trouble := range map[string]error{"NOT LEFT: pay": nil, "not known whether": client.ErrUnavailable} {
-		s.says("cairnctl undrain --duct north" + onCallKey)
+		s.says("cairnctl undrain w2 3" + onCallKey)
 		s.cluster.via = func(string, string) ([]*client.ServiceStatus, error) { return pay, trouble }
 		output, err := s.run("cairnctl drain w2 3 --wait --timeout 1s" + onCallKey)
 		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(output, "The traffic has left") || len(s.cluster.plan.Drains()) != 1 {

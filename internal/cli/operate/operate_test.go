@@ -54,6 +54,8 @@ type cluster struct {
 	laid []*client.ServiceStatus
 	// via answers for the services at a switch or port.
 	via func(sw, port string) ([]*client.ServiceStatus, error)
+	// holds counts those that have not been released.
+	holds int
 	// dead names the controllers that do not answer.
 	dead []string
 	// meanwhile runs once, just after the next read of the head.
@@ -141,10 +143,11 @@ func (c *cluster) Network(ctx context.Context, _ ...client.ReadOption) (network 
 
 func (c *cluster) Hold(ctx context.Context, options ...client.ReadOption) (client.AsOf, error) {
 	_, asOf, err := c.Plan(ctx, options...)
+	c.holds++
 	return asOf, err
 }
 
-func (*cluster) Release(uint64) {}
+func (c *cluster) Release(uint64) { c.holds-- }
 
 func (*cluster) IsSaved(context.Context, uint64) bool { return false }
 

@@ -238,6 +238,8 @@ type outcome struct {
 	// Joining names the controllers that the change adds.
 	Joining     []string     `json:"joining,omitempty"`
 	Enforcement *enforcement `json:"enforcement,omitempty"`
+	// StillDrained has the other drains of the links that were undrained.
+	StillDrained []string `json:"still_drained,omitempty"`
 }
 
 func outcomeOf(p *change.Proposal, asOf client.AsOf) outcome {
@@ -253,6 +255,9 @@ func (o outcome) print(line printer) {
 		line("%v", difference)
 	}
 	line("Change %.16s is certified, as of version %d.", o.Change, o.Version)
+	for _, drain := range o.StillDrained {
+		line("Still drained: %s", drain)
+	}
 	if o.Enforcement != nil {
 		o.Enforcement.print(line)
 	}

@@ -145,11 +145,19 @@ func (w *editWriter) traffic(edit *pb.PlanEdit) {
 		}
 	}
 	for _, target := range edit.Undrain {
-		w.add("undrain %s", w.place(target.Switch, target.Port))
+		w.add("undrain %s", w.drained(target))
 	}
 	for _, d := range edit.Drains {
-		w.add("drain %s until %s: %s", w.place(d.Target.GetSwitch(), d.Target.GetPort()), timeText(d.Until), cmp.Or(d.Reason, "no reason given"))
+		w.add("drain %s until %s: %s", w.drained(d.Target), timeText(d.Until), cmp.Or(d.Reason, "no reason given"))
 	}
+}
+
+func (w *editWriter) drained(target *pb.PlanPort) string {
+	place := w.place(target.GetSwitch(), target.GetPort())
+	if target.GetDuct() != "" {
+		return place + " for the duct " + target.Duct
+	}
+	return place
 }
 
 func optionsOf(s *pb.PlanService) []string {

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/text/unicode/rangetable"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // The rules in this file bind new changes only. Stored blocks hold changes that break them.
@@ -67,7 +69,7 @@ func (p *Plan) checkForm(c *Change, next *Plan) error {
 	if err != nil {
 		return err
 	}
-	if hasUnknown(c.Body, c.wire) || hasUnknown(c.wire.Edit, edit) {
+	if hasUnknown(c.Body, c.wire) || hasUnknown(c.wire.Edit, edit) || slices.ContainsFunc(edit.Unwire, func(end *pb.PlanPort) bool { return end.Duct != "" }) {
 		return errUnknownParts
 	}
 	texts := []string{c.Note}
@@ -78,7 +80,7 @@ func (p *Plan) checkForm(c *Change, next *Plan) error {
 		}
 	}
 	for _, d := range edit.Drains {
-		texts = append(texts, d.Reason)
+		texts = append(texts, d.Reason, d.Target.GetDuct())
 	}
 	for _, s := range edit.Switches {
 		texts = append(texts, s.Region)

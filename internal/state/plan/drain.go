@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -30,12 +31,17 @@ type Drain struct {
 	// Until is the block time, in microseconds since 1970, from which the drain no longer holds.
 	Until  int64
 	Reason string
+	// Duct is that for whose sake a link is drained, if any. A link has one drain at most for each, so that crews do not end each other's.
+	Duct string
 }
 
 // Covers reports whether the drain is about l, whatever the time.
 func (d Drain) Covers(l Link) bool {
 	return d.Switch == l.A && (d.Port == "" || d.Port == l.APort) || d.Switch == l.B && (d.Port == "" || d.Port == l.BPort)
 }
+
+// SameTarget reports whether two drains that have been through Aim are of one link or switch.
+func (d Drain) SameTarget(other Drain) bool { return d.Switch == other.Switch && d.Port == other.Port }
 
 // Holds reports whether the drain is in force at a block time.
 func (d Drain) Holds(time int64) bool { return time < d.Until }
@@ -48,22 +54,25 @@ func (d Drain) End() time.Time {
 
 // Wire returns the drain as an edit lists it.
 func (d Drain) Wire() *pb.PlanDrain {
-	return &pb.PlanDrain{Target: &pb.PlanPort{Switch: uint32(d.Switch), Port: d.Port}, Until: d.Until, Reason: d.Reason}
+	return &pb.PlanDrain{Target: &pb.PlanPort{Switch: uint32(d.Switch), Port: d.Port, Duct: d.Duct}, Until: d.Until, Reason: d.Reason}
 }
 
 // ParseDrain is the reverse of Wire.
 func ParseDrain(d *pb.PlanDrain) Drain {
-	return Drain{ident.Switch(d.Target.GetSwitch()), d.Target.GetPort(), d.Until, d.Reason}
+	return Drain{ident.Switch(d.Target.GetSwitch()), d.Target.GetPort(), d.Until, d.Reason, d.Target.GetDuct()}
 }
 
 func compareDrains(a, b Drain) int {
-	return cmp.Or(cmp.Compare(a.Switch, b.Switch), cmp.Compare(a.Port, b.Port))
+	return cmp.Or(cmp.Compare(a.Switch, b.Switch), cmp.Compare(a.Port, b.Port), cmp.Compare(a.Duct, b.Duct))
 }
 
-// Aim checks a drain's target, and makes a link's drain name its lower end, so that a link has one drain at most.
+// Aim checks a drain's target, and makes a link's drain name its lower end, so that both ends mean the same drain.
 func (p *Plan) Aim(d Drain) (Drain, error) {
 	if p.Switch(d.Switch) == nil {
 		return d, fmt.Errorf("there is no switch number %d", d.Switch)
+	}
+	if d.Duct != "" && (d.Port == "" || !p.DrainsNameDucts() || len(d.Duct) > netfile.MaxName || !netfile.IsVisible(d.Duct)) {
+		return d, fmt.Errorf("this drain cannot name the duct %.80q", d.Duct)
 	}
 	if d.Port == "" {
 		return d, nil
@@ -77,13 +86,36 @@ func (p *Plan) Aim(d Drain) (Drain, error) {
 	return d, nil
 }
 
+// LastDrains returns, for each link or switch that has any, the drain that ends last.
+func (p *Plan) LastDrains() (last []Drain) {
+	for _, d := range p.head.Drains {
+		if n := len(last) - 1; n < 0 || !last[n].SameTarget(d) {
+			last = append(last, d)
+		} else if d.Until > last[n].Until {
+			last[n] = d
+		}
+	}
+	return last
+}
+
+// DrainsNameDucts reports whether the rules in force let a drain have a Duct.
+func (p *Plan) DrainsNameDucts() bool { return p.Rules() > evidence.Rules4 }
+
 // DrainText describes one of p's drains.
 func (p *Plan) DrainText(d Drain) string {
-	text := p.TargetText(d.Switch, d.Port) + " until " + d.End().UTC().Format(time.RFC3339)
+	text := p.DrainedText(d) + " until " + d.End().UTC().Format(time.RFC3339)
 	if d.Reason != "" {
 		text += ": " + d.Reason
 	}
 	return text
+}
+
+// DrainedText names what a drain is of.
+func (p *Plan) DrainedText(d Drain) string {
+	if d.Duct != "" {
+		return p.TargetText(d.Switch, d.Port) + " for the duct " + d.Duct
+	}
+	return p.TargetText(d.Switch, d.Port)
 }
 
 // TargetText names the link at a port, or with no port the switch.
