@@ -16,6 +16,6 @@
 **Fix.** A drain's target has a duct. Every reader of drains already asked whether any covers a link, so only their order and one metric changed. `undrain` ends the drain that it names, and lists those that remain.
 If there is no such drain it offers to end the others, by `--force`.
 
-**Test.** `TestCrewsEndOnlyTheirOwnDrains` and `TestUnderRules4AnUndrainOfADuctObjectsToDrainsThatMayBeOthers` in internal/cli/operate, `TestALinkHasADrainForEachDuct` in internal/state/plan, and the case.
+**Test.** `TestCrewsEndOnlyTheirOwnDrains` in internal/cli/operate, `TestUnderRules4NoDrainNamesADuctAndAnUndrainObjectsToDoubtfulOnes` in internal/cli/change, and the case.
 
 **Cost.** A link in two drained ducts counts twice among the 384 drains. A duct's drain from before the upgrade was final needs `--force` to end. Until then, a duct's drain still takes over a link's shorter one.

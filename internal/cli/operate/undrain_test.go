@@ -54,18 +54,6 @@ func TestCrewsEndOnlyTheirOwnDrains(t *testing.T) {
 	s.refuses("cairnctl undrain --duct bridge"+onCallKey, "for other work")
 }
 
-func TestUnderRules4AnUndrainOfADuctObjectsToDrainsThatMayBeOthers(t *testing.T) {
-	s := crews(foundedUnderRules4(t))
-	s.says("cairnctl drain --duct bridge" + onCallKey)
-	s.says("cairnctl undrain --duct bridge" + onCallKey)
-	s.says("cairnctl drain --duct bridge" + onCallKey)
-	s.says("cairnctl drain --duct north --for 4h" + onCallKey)
-	s.refuses("cairnctl undrain --duct bridge"+onCallKey, "for other work")
-	s.refuses("cairnctl undrain --duct north"+onCallKey, "for other work")
-	s.says("cairnctl undrain --duct north --force" + onCallKey)
-	s.wantDrained()
-}
-
 func TestAWaitForADuctHoldsItsVersion(t *testing.T) {
 	s := crews(founded(t))
 	s.cluster.via = func(string, string) ([]*client.ServiceStatus, error) {
