@@ -156,7 +156,7 @@ func (c *Client) Application(key string) (*Application, error) {
 		return nil, errors.New("a mirror takes no writes")
 	}
 	a := &Application{client: c, key: private, begun: make(chan struct{}, 1)}
-	a.numbering = numbering{app: a, carriers: carriers{client: c}, arrivals: make(chan arrival), reviews: make(chan review), window: maxInFlight}
+	a.numbering = numbering{app: a, carriers: carriers{client: c}, arrivals: make(chan arrival), reviews: make(chan review), window: maxInFlight, turns: turns{reach: leastReach}}
 	return a, nil
 }
 

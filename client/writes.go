@@ -282,8 +282,8 @@ func (n *numbering) hear(a arrival) {
 	case last < 0:
 	case a.receipt.value[last].GetSuperseded():
 		n.turns.heed(a.receipt.value[last].Taker, func(nonce uint64) []byte { return n.entry(a.first+uint64(last), nonce) })
-	default:
-		n.turns.granted = a.writes[last] == nil
+	case a.writes[last] == nil:
+		n.turns.last = granted
 	}
 }
 
