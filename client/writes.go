@@ -106,6 +106,9 @@ func (n *numbering) underWay() (numbers int) {
 
 // admit gives numbers to as many writes as there is room for.
 func (n *numbering) admit() {
+	if resume := n.turns.resume; !resume.IsZero() && !time.Now().Before(resume) { // The other holder has taken numbers since.
+		n.turns.resume, n.heard = time.Time{}, time.Now().Add(-numberKept)
+	}
 	n.held = slices.DeleteFunc(n.held, func(w *write) bool {
 		why := w.ctx.Err()
 		if why == nil && w.overtaken {
@@ -127,7 +130,7 @@ func (n *numbering) admit() {
 			n.held = append(n.held, w)
 		}
 	}
-	if len(n.held) > 0 && n.sure() && n.next == n.taken && !n.running() && !time.Now().Before(n.turns.resume) {
+	if len(n.held) > 0 && n.sure() && n.next == n.taken && !n.running() && n.turns.resume.IsZero() {
 		n.beginRun()
 	}
 	n.fill()

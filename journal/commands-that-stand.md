@@ -45,6 +45,9 @@ A file that is cut off after some of its rows cannot be told from one that was m
 | A call in which a controller rehearses | A new call, which three must answer alike, and a reader's way to load them. |
 | **Fetch the proved records of services, and run the view's own `applyWrite`** | Chosen. The copy is deleted. |
 
+On seven local controllers that shared three cores, three runs each in turn with 17bc9f12: a dry run of 600 rows beside 50,000 services took 0.49 to 0.57 s, against 0.43 to 0.47.
+An `apply` of three or four rows took 0.18 to 0.30 s, against 0.15 to 0.29.
+
 ## The first write
 
 An empty write begins no run, so it would not stop a leap from a client of 17bc9f12. The write removes the service `nothing` on the condition that it is absent, which changes nothing either way.

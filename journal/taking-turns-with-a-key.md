@@ -25,8 +25,23 @@ Times are on the fake clock. *Equal* is one write beside a holder that writes 10
 
 ## The choice
 
-A write with operations has the next number, or follows its holder's last. After two losses a holder sends empty writes behind its attempt, 2 or 3 and then four times as many each time, up to 511.
+A write with operations has the next number, or follows its holder's last. After two losses a holder sends empty writes behind its attempt, 2 or 3 and four times as many each time that they fall short of the other's run, up to 511.
 One that is saved ends the other's run. Its nonce states a pause, the asker's last trip rounded up. The other holder sees only a hash in its receipt. But it has the same key, and Ed25519 signs alike, so it tries the nine pauses.
+
+After its pause a holder reads the next number afresh.
+
+## Several busy holders
+
+Each holder begins writes at random times for 8 s, on the fake clock, with no limit on the rate. The table has the p99, and the numbers used for each write, over two runs or, for the last column, three.
+
+| Holders, writes a second each, added trip | Leaps, as released | Requests grow with every loss | Only when they fall short | And a fresh number after a pause |
+|---|---|---|---|---|
+| 2, 100, 15 ms | 0.23 to 0.25 s; 2.1 | 0.20 to 0.22 s; 2.4 to 3.0 | 0.16 to 0.20 s; 1.7 to 1.8 | 0.19 to 0.23 s; 1.9 |
+| 2, 100, 150 ms | 2.5 to 2.6 s; 2.6 to 2.8 | 0.9 to 1.6 s; 1.4 to 1.6 | 0.9 to 1.5 s; 1.4 to 1.6 | 0.9 to 1.4 s; 1.4 to 1.5 |
+| 4, 50, 50 ms | 0.9 to 1.0 s; 3.2 to 3.9 | 1.5 to 2.2 s; 10 to 11 | 1.6 to 2.3 s; 3.1 to 4.3 | 0.85 to 0.89 s; 2.3 to 2.4 |
+| 8, 10, 50 ms | 1.3 to 1.4 s; 17 | 3.8 to 4.5 s; 36 to 38 | 4.9 to 8.0 s; 7.7 to 8.3 | 1.1 to 1.3 s; 3.8 to 3.9 |
+
+The first build looked right with two holders, and would have used up a grant's rate with eight. In the second, a holder that had paused came back with an old number, found another request there, and paused again.
 
 What a block does is unchanged, so this holds during an upgrade.
 
