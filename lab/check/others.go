@@ -55,7 +55,7 @@ func (o *others) play(b *block, entry []byte) {
 }
 
 // A log moves from the first version of the rules to the one that its plan names, which is baseRules if it names none.
-const baseRules, lastRules = 3, 4
+const baseRules, lastRules = 3, 5
 
 func (m *model) newRules() bool { return m.rules >= baseRules }
 
@@ -71,7 +71,10 @@ func (o *others) playRules(entry []byte) error {
 		return errors.New("it does not lead to later rules that blocks are made under")
 	}
 	had := o.model.newRules()
-	if o.model.rules = entry[1]; had {
+	if o.model.rules = entry[1]; o.model.rules == rightRules {
+		o.model.beginRights()
+	}
+	if had {
 		return nil
 	}
 	for _, a := range o.model.plan.applications {
@@ -133,6 +136,7 @@ func (o *others) playChange(b *block, raw []byte) error {
 			sw.doubted = sw.generation()
 		}
 	}
+	defer o.model.plannedRights(edit.Services)()
 	if err := p.editSegments(&edit, raw); err != nil {
 		return err
 	}

@@ -105,7 +105,10 @@ func (c *checker) playReport(version uint64, e *logged) {
 			c.playLinkUp(r.Switch, o.LinkUp, blame)
 		case *pb.Observation_PortDown:
 			m.state(port{r.Switch, o.PortDown.GetPort()}, statement{counter: counter{r.Generation, boot, o.PortDown.GetN()}})
-		case *pb.Observation_FlowSet, *pb.Observation_FlowDelete, *pb.Observation_FlowsClear:
+		case *pb.Observation_FlowSet:
+			aboutFlows = true
+			m.noteIngress(r.Switch, o.FlowSet, m.time)
+		case *pb.Observation_FlowDelete, *pb.Observation_FlowsClear:
 			aboutFlows = true
 		case *pb.Observation_FlowsSurveyed:
 			s := m.streams[r.Switch]

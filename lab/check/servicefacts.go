@@ -21,6 +21,7 @@ type book struct {
 	// records holds the outcomes, and the times that tombstones await.
 	records      map[string][]byte
 	held         map[uint32]bool
+	rights       map[uint32]right
 	buried       map[uint64]buried
 	passed, peak uint64
 	undo         []func()
@@ -36,7 +37,7 @@ type buried struct {
 }
 
 func newBook() book {
-	return book{records: map[string][]byte{}, held: map[uint32]bool{}, buried: map[uint64]buried{}, tables: map[uint32]map[flowKey]heldFlow{}, played: map[uint32]int{}}
+	return book{records: map[string][]byte{}, held: map[uint32]bool{}, rights: map[uint32]right{}, buried: map[uint64]buried{}, tables: map[uint32]map[flowKey]heldFlow{}, played: map[uint32]int{}}
 }
 
 // assign sets or deletes a key, in a way that can be taken back.
@@ -160,6 +161,9 @@ func (m *model) applicationEntries() (entries []entry) {
 	}
 	for number := range b.held {
 		add(numberedKey(numberArea, number), []byte{1})
+	}
+	for number, r := range b.rights {
+		add(numberedKey(rightArea, number), slices.Concat(numbers(r.first, r.rank, r.granted, r.admitted, r.moved, r.overbooks), text(r.path), text(r.former)))
 	}
 	if b.passed > 0 {
 		add([]byte{ringArea}, numbers(b.passed, b.peak))

@@ -127,6 +127,7 @@ func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail stri
 	case o.Put == nil:
 		m.withdraw(old)
 		m.setService(a, name, nil)
+		m.keepRight(old.PlanService, nil)
 		return 0, ""
 	}
 	s, r := m.plan.serviceOf(o.Put)
@@ -152,6 +153,7 @@ func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail stri
 		r, detail = m.admit(s, first)
 	}
 	m.setService(a, name, s)
+	m.keepRight(old.PlanService, s.PlanService)
 	assign(&m.book, m.plan.startingAt(s.From), s.title, s, !s.Line)
 	if r == 0 && a.Bandwidth != 0 && s.Bandwidth > old.GetBandwidth() && a.bandwidth() > a.Bandwidth {
 		return tooMuchBandwidth, ""
@@ -351,6 +353,7 @@ func (m *model) displace(changed []*pb.PlanService) {
 				return taker != nil && (s.From == taker.From && s.overlaps(taker) || slices.ContainsFunc(s.circuits(), func(c circuit) bool { return slices.ContainsFunc(taker.circuits(), c.excludes) }))
 			}) {
 				m.withdraw(s)
+				m.keepRight(s.PlanService, nil)
 				if s.Id = 0; m.holdsEnds(s) {
 					m.countEnds(s, 1)
 				}

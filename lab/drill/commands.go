@@ -102,6 +102,7 @@ func drillCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&d.Keep, "keep", false, "keep the run folder, with the controllers' keys and disks, as OUT/run")
 	cmd.Flags().BoolVar(&d.Mirror, "mirror", false, "run a mirror with an archive, and check its answers to 100 route questions a second too")
 	cmd.Flags().StringVar(&d.UpgradeFrom, "upgrade-from", "", "start on the last release's cairn-lab at `PATH`; roll the controllers forward, back and forward, finalize, and move the switches")
+	cmd.Flags().Uint8Var(&d.UpgradeRules, "upgrade-rules", 0, "the `VERSION` of the rules that --upgrade-from knows, if it is older than the last release")
 	cmd.Flags().BoolVar(&d.Profile, "profile", false, "write CPU profiles of each process, of the load and of the schedule, in OUT/profiles")
 	return cmd
 }

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,8 @@ type Options struct {
 	Output io.Writer
 	// UpgradeFrom, unless empty, is the last release's cairn-lab. It plays the readers and applications, and at first the controllers and switches.
 	UpgradeFrom string
+	// UpgradeRules, unless 0, are those of an UpgradeFrom that is older than the last release.
+	UpgradeRules uint8
 }
 
 // rig is every part of a run, on this machine.
@@ -59,7 +62,7 @@ func assemble(ctx context.Context, w *workload.Workload, o Options, to folders) 
 	var err error
 	r := &rig{Options: o, services: w.Network.Directions(), switches: len(w.Network.Switches)}
 	if o.UpgradeFrom != "" {
-		o.Rules = evidence.CurrentRules - 1
+		o.Rules = cmp.Or(evidence.Rules(o.UpgradeRules), evidence.CurrentRules-1)
 	}
 	if r.folder, err = to.run.Prepare(w, o.Options); err != nil {
 		return nil, err

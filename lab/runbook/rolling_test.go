@@ -43,7 +43,7 @@ func TestUpgradeAndGoBackUnderLoadWithALiar(t *testing.T) {
 
 	// The exit status also tells of latency, which is left to the benchmarks.
 	machine := starved.Watch(t)
-	out, _ := u.command("cairn-lab drill net --out out --writes 20 --applications 3 --mirror --patience 3m --upgrade-from " + filepath.Join(u.source, "bin/cairn-lab")).CombinedOutput()
+	out, _ := u.command(fmt.Sprintf("cairn-lab drill net --out out --writes 20 --applications 3 --mirror --patience 3m --upgrade-rules %d --upgrade-from %s", u.rules(), filepath.Join(u.source, "bin/cairn-lab"))).CombinedOutput()
 	var r result.Result
 	text, _ := os.ReadFile(filepath.Join(u.Dir, "out/result.json"))
 	finalized := regexp.MustCompile(`(\d+)\.\d s  the operators' order to finalize the upgrade holds`).FindSubmatch(out)

@@ -65,7 +65,8 @@ func newBooking(w *world, all []plan.Service) *booking {
 			b.services = append(b.services, all[i])
 		}
 	}
-	slices.SortStableFunc(b.services, func(a, b plan.Service) int { return cmp.Compare(a.ID, b.ID) })
+	head := w.Plan.Head()
+	slices.SortStableFunc(b.services, func(a, b plan.Service) int { return cmp.Compare(head.Order(a.ID), head.Order(b.ID)) })
 	for _, s := range b.services {
 		b.terms = append(b.terms, lawful.TermsOf(w.Plan, s))
 	}

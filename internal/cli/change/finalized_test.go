@@ -28,7 +28,7 @@ func finalizing() (*bootstrap.Cluster, *change.Proposal) {
 
 func TestHistorySaysThatAChangeFinalizedAnUpgrade(t *testing.T) {
 	_, p := finalizing()
-	if told := must.Get(lookup.PlanChange(p.Change.Bytes(), p.Next)).Edits; !slices.Equal(told, []string{"finalize the upgrade to rules version 4"}) {
+	if told := must.Get(lookup.PlanChange(p.Change.Bytes(), p.Next)).Edits; !slices.Equal(told, []string{"finalize the upgrade to rules version 5"}) {
 		t.Errorf("history says %q", told)
 	}
 }

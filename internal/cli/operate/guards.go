@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/health"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
@@ -75,7 +76,7 @@ func judgeHealth(ctx context.Context, cluster Cluster, p *change.Proposal, patie
 		return nil
 	}
 	var stops error
-	if newRules && len(p.Base.Grants()) > 0 {
+	if newRules && p.Base.Rules() < evidence.Rules4 && len(p.Base.Grants()) > 0 {
 		written, err := cluster.Written(ctx, p.Base)
 		if err != nil {
 			return err

@@ -114,7 +114,7 @@ func (d *Dispatcher) next(now time.Time, done uint64) (best paths.Round, seen ui
 	if latest == nil {
 		return best, done, false
 	}
-	for v, found := latest.View, 0; v.Version() > done && v.Rules() == decision.Rules && found < backlog; {
+	for v, found := latest.View, 0; v.Version() > done && v.Rules() >= decision.Rules && found < backlog; {
 		before := d.config.Ring.At(v.Version() - 1)
 		if before == nil {
 			break

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/controller/paths"
 	"github.com/cairn-sdn/cairn/internal/query/census"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -27,12 +28,14 @@ type shop struct {
 	app *viewtest.Application
 }
 
-func newShop(t *testing.T, links string) shop {
+func newShop(t *testing.T, links string) shop { return shopUnder(t, links, bootstrap.Options{Seed: 1}) }
+
+func shopUnder(t *testing.T, links string, o bootstrap.Options) shop {
 	n := network(links)
 	for i := range n.Links {
 		n.Links[i].Capacity = 100 * mega
 	}
-	w := newWorld(t, n, 1)
+	w := worldOn(t, viewtest.Of(t, must(bootstrap.New(n, o))), 1)
 	return shop{w, w.Grant(&pb.PlanGrant{Name: "shop"})}
 }
 
@@ -164,7 +167,7 @@ func TestARepairOverbooksSoonerThanDropAndThatIsUndone(t *testing.T) {
 		if s.settle(); s.overbooked() != 0 || mended && s.down() != 0 {
 			t.Fatalf("%d links stay overbooked, and %d services are down", s.overbooked(), s.down())
 		} else if !mended {
-			s.stands("p: a b z 60M, q: no_capacity at b:z")
+			s.stands("p: a b z 60M, q: no_capacity at a:b")
 		}
 	}
 }

@@ -155,7 +155,7 @@ func (x *index) corrections(b *book) []step {
 	if steps := b.unprotecting(); len(steps) > 0 {
 		return steps
 	}
-	return x.policing(b, x.rateOf(b))
+	return x.policing(b, x.rateOf(b), b.overbooks())
 }
 
 // overstayed returns the removal of the outdated chains, once their successor has had its time. The view shows that they keep to the

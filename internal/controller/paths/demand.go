@@ -18,6 +18,8 @@ type demand struct {
 	// own is what it has now. It may keep that, unless it is crowded: it works, and a lane of its path is overbooked.
 	own     []claim
 	crowded bool
+	// had is set if it returns to the room that it had, where it need not fit beside what a failure has brought since.
+	had func(fabric.Lane) bool
 	// beside has what others would take first, if it is only a trial.
 	beside []claim
 
@@ -26,19 +28,25 @@ type demand struct {
 	// laid has the lanes of the path that it was given, if one was found.
 	found bool
 	laid  []claim
+	// overbooks says that this lacks the room.
+	overbooks bool
 }
 
-// demandOf returns nil for a service, which may be nil, that needs no room. Unless it is raising, one that has a path keeps its rate.
-func (w *work) demandOf(s *service, raising bool) *demand {
+// demandOf returns nil for a service, which may be nil, that needs no room. Only a failure makes one lenient: of a link, of its first switch,
+// or of the plan to leave it a link that it can use.
+func (w *work) demandOf(s *service, aim aim, e *errand) *demand {
 	if s == nil || s.Bandwidth == 0 || s.Back {
 		return nil
 	}
 	d := &demand{Demand: room.Demand{Rate: s.rate, Tries: room.StrictTries}, service: s, own: w.holdingsAt(s, s.rate)}
 	switch {
-	case s.asks && (!s.entered || raising && s.slot == 0):
-		d.Rate, d.Lenient = int64(s.Bandwidth), w.rebooted(s)
-	case s.slot != 0 || s.onBackup || s.outdated:
+	case s.state == room.Returning:
+		d.Rate, d.Lenient, d.had = s.granted, w.rebooted(s), w.formerLanes(s)
+	case s.state.Asks() && (!s.state.Entered() || aim == raising && s.slot == 0):
+		d.Rate = int64(s.Bandwidth)
+	case s.slot != 0 || s.onBackup || s.spread:
 		d.Lenient = true
+	case s.outdated && aim != shedding: // Its successor may have what it has.
 	case w.crowds(d.own):
 		d.crowded = true
 	case !s.unfinished && !s.linked:
@@ -47,7 +55,7 @@ func (w *work) demandOf(s *service, raising bool) *demand {
 	if d.Lenient {
 		d.Tries = room.LenientTries
 	}
-	if w.searches <= 0 && (d.Lenient || d.Worth != 0) {
+	if e.glances() || e.searches <= 0 && (d.Lenient || d.Worth != 0) {
 		d.Tries = 0
 	}
 	return d
@@ -58,7 +66,9 @@ func (w *work) trying(s *service, beside []claim) *work {
 	trial := *w
 	if trial.demands = [2]*demand{}; w.limited && s != nil && s.Bandwidth != 0 {
 		d := &demand{Demand: room.Demand{Rate: s.rate, Tries: room.LenientTries}, service: s, own: w.holdingsAt(s, s.rate), beside: beside}
-		if d.crowded, trial.demands[0] = w.crowds(d.own), d; !s.entered {
+		if d.crowded, trial.demands[0] = w.crowds(d.own), d; s.state == room.Returning {
+			d.Rate, d.had = s.granted, w.formerLanes(s)
+		} else if !s.state.Entered() {
 			d.Rate = int64(s.Bandwidth)
 		}
 	}
@@ -80,9 +90,9 @@ func (x *index) gains(d *demand, r route.Route) (gains []claim) {
 }
 
 // crowds reports whether a lane of a path is overbooked.
-func (x *index) crowds(own []claim) bool {
-	return slices.ContainsFunc(own, func(c claim) bool { return !c.detour && x.over.has(c.lane) })
-}
+func (x *index) crowds(own []claim) bool { return slices.ContainsFunc(own, x.isOver) }
+
+func (x *index) isOver(c claim) bool { return !c.detour && x.over.has(c.lane) }
 
 // worth returns the cost of a service's path, or 0 if a link of it is shaky.
 func (x *index) worth(s *service) (cost uint64) {
@@ -120,7 +130,10 @@ func (w *work) lacks(d *demand, lane fabric.Lane, wanted int64) bool {
 	}
 	d.swayed = true
 	l := w.loads[lane]
-	return l.paths+l.detours+w.placed[lane]+sumAt(d.beside, lane).paths-own.paths-own.detours+wanted > capacity
+	if d.had != nil && d.had(lane) {
+		l.paths, l.detours = l.paths-w.overbooked()[lane], 0
+	}
+	return l.paths+l.detours+l.excess+w.placed[lane]+sumAt(d.beside, lane).paths-own.paths-own.detours+wanted > capacity
 }
 
 // claimsOf returns what a route would take.
@@ -192,20 +205,35 @@ func (x *index) rateOf(b *book) uint64 {
 	return min(wanted, b.ingress.Rate)
 }
 
+// give notes the layout that a demand has got, and reports whether its ingress is to say that it overbooks. A service that only lays lost rules again has not come last.
+func (w *work) give(d *demand, l layout) (overbooks bool) {
+	d.laid, d.found = w.claimsIn(d, l), true
+	d.overbooks = d.Lenient && w.exceeds(d, d.laid)
+	return d.overbooks && d.service.whole || d.service.state == room.Overbooking && w.crowds(d.laid)
+}
+
+// overbooks reports whether a service's ingress says so, of a plan in which it can.
+func (b *book) overbooks() bool {
+	return b.current != nil && b.ingress.Overbooks() && b.Plan.HasCapacities()
+}
+
 // police gives an ingress rule a rate. One that has less than its bandwidth goes on saying why.
-func (b *book) police(r *segment.Rule, rate uint64) {
-	if r.Rate, r.Refused = rate, (segment.Refusal{}); b.current != nil && b.ingress.Refused.Rate == uint64(b.service.Bandwidth) && rate < b.ingress.Refused.Rate {
+func (b *book) police(r *segment.Rule, rate uint64, overbooks bool) {
+	switch r.Rate, r.Refused = rate, (segment.Refusal{}); {
+	case overbooks:
+		r.Refused.Rate = rate
+	case b.current != nil && !b.ingress.Overbooks() && b.ingress.Refused.Rate == uint64(b.service.Bandwidth) && rate < b.ingress.Refused.Rate:
 		r.Refused = b.ingress.Refused
 	}
 }
 
-// policing returns the step that changes nothing of a working service but its rate, if that is a change.
-func (x *index) policing(b *book, rate uint64) []step {
+// policing returns the step that changes nothing of a working service but its rate and whether it overbooks, if that is a change.
+func (x *index) policing(b *book, rate uint64, overbooks bool) []step {
 	if b.current == nil {
 		return nil
 	}
 	r := b.ingress.Rule
-	if b.police(&r, rate); r.Rate == b.ingress.Rate && r.Refused == b.ingress.Refused {
+	if b.police(&r, rate, overbooks); r.Rate == b.ingress.Rate && r.Refused == b.ingress.Refused {
 		return nil
 	}
 	s, _ := x.setting(b.service.From, r.Entry())

@@ -71,9 +71,11 @@ type work struct {
 	visited set[*service]
 	// thorough is the one of those being visited that may make the long search for a pair of routes.
 	thorough *service
-	// placed is what the round has given out of each lane, and searches is how many more it may make round full links.
-	placed   map[fabric.Lane]int64
-	searches int
+	// placed is what the round has given out of each lane, and moved has the lanes that it has given each service.
+	placed map[fabric.Lane]int64
+	moved  map[*service][]claim
+	// overbooked gives overbookedRoom.
+	overbooked func() map[fabric.Lane]int64
 	// demands are set in the copy that sees to a service with a bandwidth, or to a pair.
 	demands [2]*demand
 }
@@ -94,9 +96,10 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	x := d.index
 	w := &work{
 		Round: r, index: x, pace: x.pace(r), routers: d.routers(router), now: r.View.Time(),
-		out: orders{}, placed: map[fabric.Lane]int64{},
+		out: orders{}, placed: map[fabric.Lane]int64{}, moved: map[*service][]claim{}, overbooked: sync.OnceValue(x.overbookedRoom),
 	}
 	w.enforce()
+	in := w.restore()
 	repairs, unlaid := w.urgent()
 	dear := repairWork
 	if r.Rarity() >= Rare {
@@ -104,12 +107,10 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	}
 	w.serve(w.unmended(w.fairly(repairs)), r.span()*repairWork, dear)
 	w.serve(w.fairly(unlaid), w.spanning(layWork), layWork)
-	w.admit()
 	for _, due := range [...]set[*service]{x.moving, x.parted} {
 		w.serve(w.fairly(slices.DeleteFunc(slices.Collect(maps.Keys(due)), func(s *service) bool { return !x.TakesRules(s.From) })), w.spanning(moveWork), moveWork)
 	}
-	if !r.Resumed {
-		w.shed()
+	if w.admit(in); !r.Resumed {
 		w.review()
 	}
 	w.protect()
@@ -151,7 +152,7 @@ func (w *work) urgent() (_, _ []*service) {
 
 // serve sees to the first services of a list, within a bound.
 func (w *work) serve(services []*service, bound, dear int) {
-	for _, steps := range w.visits(w.take(services, bound, dear), false) {
+	for _, steps := range w.visits(w.take(services, bound, dear), (&errand{searches: w.spanning(searchWork)}).of) {
 		w.out.add(steps)
 	}
 }
@@ -159,7 +160,6 @@ func (w *work) serve(services []*service, bound, dear int) {
 // take returns the first services of a list that the round has yet to see to, within a bound, and another for those with constraints.
 // One that searches stands for both of a pair.
 func (w *work) take(services []*service, bound, dear int) (taken []*service) {
-	w.thorough = nil
 	for _, s := range services {
 		if bound <= 0 {
 			break
@@ -208,7 +208,8 @@ func (w *work) review() {
 	if w.stormy {
 		bound = 2 * w.allowance
 	}
-	moves := w.visits(w.take(append(w.fairly(bypassed), w.fairly(direct)...), bound, min(w.ticks(), maxTicks)*reviewWork), false)
+	due := w.take(append(w.fairly(bypassed), w.fairly(direct)...), bound, min(w.ticks(), maxTicks)*reviewWork)
+	moves := w.visits(due, (&errand{aim: keeping, searches: w.spanning(searchWork)}).of)
 	w.allow(slices.DeleteFunc(moves, func(steps []step) bool { return slices.ContainsFunc(steps, w.leadsIntoDoubt) }), w.allowance)
 }
 

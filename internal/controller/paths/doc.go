@@ -7,10 +7,12 @@
 // # A round
 //
 //  1. Whatever the plan forbids is removed, revoked switches are shut out, a path with new constraints gives up its backups, and nested claims and bundles are put right. None of that waits.
-//  2. A broken backup that is in use is mended, which is one entry for all its services.
-//  3. Each service that still does not deliver gets new hops, or else a new chain. So do new services, and those with a bandwidth in the order of the writes.
-//  4. Moves that have begun go on, and a service whose reverse has other waypoints follows it. See [duplex].
-//  5. At a pace that the weather sets, overbooking is undone, backups are laid, paths are compared with their routes, and retired chains are removed.
+//  2. Services that have a right to room, and no path, take that room. See room.State.
+//  3. A broken backup that is in use is mended, which is one entry for all its services.
+//  4. Each service that still does not deliver gets new hops, or else a new chain. So do new services with no bandwidth.
+//  5. Moves that have begun go on, and a service whose reverse has other waypoints follows it. See [duplex].
+//  6. Overbooking is undone, and the room that is left goes to those that ask for it, by rank.
+//  7. At a pace that the weather sets, backups are laid, paths are compared with their routes, and retired chains are removed.
 //
 // # Late decisions
 //

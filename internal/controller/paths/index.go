@@ -140,6 +140,7 @@ func (x *index) advance(v *view.View) {
 	}
 	x.refile(news.Entries)
 	x.noteBackups(news.Entries)
+	x.noteRights(old)
 	if old.Plan().Hash() != x.plan.Hash() || news.Reloaded {
 		x.replan(old.Plan(), news)
 	}

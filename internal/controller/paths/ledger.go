@@ -17,17 +17,16 @@ type ledger struct {
 	accounts []account
 	// over has the lanes whose paths alone exceed the capacity.
 	over set[fabric.Lane]
-	// queued has the services that ask for a bandwidth, and waiting those whose ingress says that they were refused it.
-	queued, waiting set[*service]
+	queues
 }
 
-// load is in bits a second: of paths, and of backups in use.
-type load struct{ paths, detours int64 }
+// load is in bits a second: of paths, of backups in use, and of policers that have yet to be lowered. Only the first can overbook.
+type load struct{ paths, detours, excess int64 }
 
 type account struct {
 	// along is the sum of the users' rates, and against that of the lines among them.
-	along, against int64
-	shares         []fabric.Share
+	along, against, excess int64
+	shares                 []fabric.Share
 	// bundled says that its hop is a bundle with a capacity.
 	bundled bool
 }
@@ -47,6 +46,7 @@ func (x *index) post(a *account, sign int64) {
 	for _, share := range a.shares {
 		x.addLoad(share, share.Lane, sign*a.along)
 		x.addLoad(share, share.Lane.Reverse(), sign*a.against)
+		x.loads[share.Lane].excess += sign * a.excess / int64(share.Parts)
 	}
 }
 
@@ -89,9 +89,10 @@ func (x *index) spreads(from ident.Switch, hop segment.Adjacency) bool {
 
 // charge adds a service's rate to its turns, or with -1 takes it off.
 func (x *index) charge(s *service, sign int64) {
-	for i := 0; s.rate != 0 && i < len(s.turns); i++ {
+	for i := 0; s.rate+s.excess != 0 && i < len(s.turns); i++ {
 		a := &x.accounts[s.turns[i]]
 		x.post(a, -1)
+		a.excess += sign * s.excess
 		if a.along += sign * s.rate; s.Line {
 			a.against += sign * s.rate
 		}

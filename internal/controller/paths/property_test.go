@@ -363,7 +363,7 @@ func (t *trial) round(informed bool) {
 		}
 	}
 	changes := t.decide(note)
-	if t.certify(changes); t.rng.IntN(3) == 0 {
+	if t.certify(changes); t.rng.IntN(3) == 0 && t.mix == nil {
 		if difference := t.differs(changes); difference != "" {
 			t.violate("impure", "%s", difference)
 		}

@@ -71,15 +71,6 @@ type verdict struct {
 	waypoints []ident.Switch
 }
 
-// booking is how a service stands with its bandwidth. It is zero unless the plan has capacities.
-type booking struct {
-	// asks says that it has yet to be admitted at its bandwidth, entered that it has a chain, and outdated that this has to be made again.
-	asks, entered, outdated bool
-	// rate is what it has reserved.
-	rate    int64
-	refused segment.Refusal
-}
-
 // agenda has the services by what they need.
 type agenda struct {
 	// broken has those that do not deliver, or must leave a link.
@@ -108,7 +99,7 @@ func (a *agenda) setBroken(s *service, is bool) {
 		a.broken[last], a.broken, s.slot = need{}, a.broken[:last], 0
 	}
 	if is {
-		a.broken = append(a.broken, need{s, s.Owner, s.From, s.To, s.roles, s.withheld, s.held == "" || s.paired && len(s.turns) == 0 && !s.begun, s.asks && !s.entered})
+		a.broken = append(a.broken, need{s, s.Owner, s.From, s.To, s.roles, s.withheld, s.held == "" || s.paired && len(s.turns) == 0 && !s.begun, s.state.Asks() && !s.state.Entered()})
 		s.slot = int32(len(a.broken))
 	}
 }
@@ -215,7 +206,7 @@ func (x *index) judge(s *service) (j judgement) {
 		j.whole = j.whole && ok && (!stop.Filter || !x.stations[stop.Switch].unfiltering)
 	}
 	if x.limited && s.Bandwidth != 0 && slices.ContainsFunc(j.crossings, func(c fabric.Crossing) bool { return x.spreads(c.Switch, c.Hop) }) {
-		j.outdated, j.unfinished = true, true
+		j.spread, j.unfinished = true, true
 	}
 	if j.unsure = j.unsure && !j.whole; b.Fresh(c) {
 		j.class = b.Class(c)
@@ -225,27 +216,6 @@ func (x *index) judge(s *service) (j judgement) {
 		j.condemned = append(j.condemned, x.unlawfulBackups(b, c, j.cost, j.crossings)...)
 	}
 	return j
-}
-
-// judgeBooking has a line's way back follow its twin, which alone is admitted.
-func (x *index) judgeBooking(b *book, v *verdict) {
-	s := b.service
-	if s.Back {
-		there := x.book(x.twin(s))
-		if b.current != nil && there.current == nil && there.ingress != nil && there.ingress.Refused.Rate != 0 {
-			b.condemn(b.current)
-			b.current, v.condemned = nil, b.condemned
-		}
-		v.barred = v.barred || b.current == nil && there.current == nil
-		return
-	}
-	if b.ingress != nil && b.ingress.Refused.Rate == uint64(s.Bandwidth) {
-		v.refused = b.ingress.Refused
-	}
-	if v.entered = b.current != nil; v.entered {
-		v.rate, v.outdated = fabric.Reserved(&s.Service, b.ingress.Rate), !b.fits(b.current)
-	}
-	v.asks = !v.barred && v.rate < int64(s.Bandwidth)
 }
 
 func (x *index) record(s *service, j judgement) {
@@ -295,8 +265,7 @@ func (x *index) enlist(s *service) {
 	x.untidy.put(s, s.retired)
 	x.misclassed.put(s, s.misclassed)
 	x.unsure.put(s, s.unsure)
-	x.queued.put(s, s.asks && (s.refused.Rate == 0 || s.begun))
-	x.waiting.put(s, s.asks && s.refused.Rate != 0 && !s.begun)
+	x.enqueue(s)
 	if s.duplex != nil {
 		x.unled.put(s.duplex, true)
 	}

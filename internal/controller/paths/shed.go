@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/room"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
@@ -14,61 +15,129 @@ import (
 const (
 	// shedWork is in searches. A storm leaves stormShedWork.
 	shedWork, stormShedWork = 2048, 256
-	// overbooking is how long a path that does not fit goes on after it has changed. Most failures are over by then.
+	// overbooking is how long a path that does not fit goes on after it has come. Most failures are over by then.
 	overbooking = int64(30 * time.Second / time.Microsecond)
-	// atOnce is how far apart two paths may have come to a lane, and count as having come together. It covers the boot of a first switch.
+	// atOnce is how far apart two paths may have come to a lane, and count as having come together. A new service that raced a move must not win.
 	atOnce = rebooting
 )
 
 // sheds holds for one round in 16. That outlasts a decision's way into the view, so that no overbooking is undone twice.
 func (r Round) sheds() bool { return r.Rarity() > Rare }
 
+// reclaim moves the services that overbook onto paths with room, before anybody else gets that. Those that fit by now say so.
+func (w *work) reclaim() {
+	var crowded []*service
+	for _, s := range w.fairly(slices.Collect(maps.Keys(w.overbooking))) {
+		switch own := w.holdingsAt(s, s.rate); {
+		case !s.works || !w.TakesRules(s.From) || w.visited.has(s):
+		case w.crowds(own):
+			crowded = append(crowded, s)
+		case w.sheds() && !slices.ContainsFunc(own, func(c claim) bool { return w.loads[c.lane].paths+w.placed[c.lane] > w.capacity(c.lane) }):
+			w.out.add(w.policing(w.book(s), uint64(s.rate), false))
+		}
+	}
+	bound := searchWork
+	if w.sheds() && !w.stormy {
+		bound = usualSpan * moveWork
+	}
+	crowded = w.take(slices.DeleteFunc(crowded, func(s *service) bool { return s.onBackup }), bound, min(bound, moveWork))
+	slices.SortFunc(crowded, byRank)
+	for _, steps := range w.visits(crowded, (&errand{aim: shedding, searches: together, brief: true}).of) {
+		w.out.add(steps)
+	}
+}
+
 // shed undoes overbooking. The services of a lane move if they can. In the end those stop that cannot, and do not fit beside the earlier ones.
 func (w *work) shed() {
 	if len(w.over) == 0 || !w.sheds() {
 		return
 	}
-	lanes, gone := slices.Sorted(maps.Keys(w.over)), set[*service](nil)
+	lanes, e := slices.Sorted(maps.Keys(w.over)), &errand{aim: shedding, searches: shedWork}
 	start := int(uint64(uint32(w.Tick)*golden) * uint64(len(lanes)) >> 32)
-	if w.searches = shedWork; w.stormy {
-		w.searches = stormShedWork
+	if w.stormy {
+		e.searches = stormShedWork
 	}
-	for i := 0; i < len(lanes) && w.searches > 0; i++ {
-		w.searches--
-		w.relieve(lanes[(start+i)%len(lanes)], &gone)
+	for i := 0; i < len(lanes) && e.searches > 0; i++ {
+		e.searches--
+		w.relieve(lanes[(start+i)%len(lanes)], e)
 	}
 }
 
-// user is a working service whose path has a part of a lane, and last changed at a date.
+// user is a working service whose path has a part of a lane, and came there at a date.
 type user struct {
 	*service
 	part, date int64
 }
 
-// relieve sees to one lane, and adds the services that leave it to those that are gone.
-func (w *work) relieve(lane fabric.Lane, gone *set[*service]) {
-	var users []user
-	excess := -w.capacity(lane)
-	for _, s := range slices.DeleteFunc(w.usersOf(lane), gone.has) {
-		u := user{s, sumAt(w.holdingsAt(s, s.rate), lane).paths, w.now - w.age(w.book(s).current.Date())}
-		users, excess = append(users, u), excess+u.part
+// lineUp returns the users that stay on a lane, in the order in which they give way, and by how much they exceed it.
+func (w *work) lineUp(lane fabric.Lane) (users []user, excess int64) {
+	excess = -w.capacity(lane)
+	var overbooked int64
+	for _, s := range w.usersOf(lane) {
+		if laid, moves := w.moved[s]; moves && sumAt(laid, lane).paths == 0 {
+			continue
+		}
+		u := user{service: s, part: sumAt(w.holdingsAt(s, s.rate), lane).paths}
+		if users, excess = append(users, u), excess+u.part; s.state == room.Overbooking {
+			overbooked += u.part
+		}
 	}
-	if excess <= 0 || !w.LinkState(lane.Link()).Carries() {
+	if excess <= 0 {
+		return nil, excess
+	}
+	for i := range users {
+		users[i].date = w.now - w.age(w.arrival(users[i].service, lane, overbooked >= excess))
+	}
+	slices.SortFunc(users, func(a, b user) int { return cmp.Compare(b.date, a.date) })
+	for i := 1; i < len(users); i++ {
+		if users[i-1].date-users[i].date < atOnce {
+			users[i].date = users[i-1].date
+		}
+	}
+	slices.SortFunc(users, func(a, b user) int { return cmp.Or(cmp.Compare(b.date, a.date), byRank(b.service, a.service)) })
+	return users, excess
+}
+
+// arrival returns when a service came to an overbooked lane. One that had the lane before its last move has had it since it was admitted.
+// The excess is explained if those that say that they overbook make up all of it.
+func (w *work) arrival(s *service, lane fabric.Lane, explained bool) int64 {
+	right, known := w.View.Right(s.ID)
+	c := w.book(s).current
+	takes := func(p fact.Path) bool { return crosses(w.firstLeg(s, p, s.rate), lane) }
+	switch {
+	case !known: // The upgrade is not finalized.
+		return c.Date()
+	case s.state == room.Overbooking:
+		return right.Moved
+	case takes(right.Former):
+		return right.Admitted
+	case takes(right.Path):
+		return max(right.Admitted, right.Moved)
+	}
+	came := right.Admitted
+	if !right.Path.SameStops(right.Former) {
+		came = max(came, right.Moved)
+	}
+	for _, r := range c.Rules[1:] { // No record has the hops of a later leg, so any repair there may have brought it.
+		if !explained && r.Date-c.Egress().Date > patience {
+			came = max(came, r.Date)
+		}
+	}
+	return came
+}
+
+// relieve sees to one lane.
+func (w *work) relieve(lane fabric.Lane, e *errand) {
+	if !w.LinkState(lane.Link()).Carries() {
 		return
 	}
-	newcomersFirst(users)
-	leave := func(u user, steps []step) {
-		w.out.add(steps)
-		w.visited.put(u.service, true)
-		gone.put(u.service, true)
-		excess -= u.part
-	}
+	users, excess := w.lineUp(lane)
 	tried, unmoved := 0, 0
 	for ; tried < len(users) && excess > 0 && unmoved < room.MaxUnmoved; tried++ {
-		if w.searches <= 0 && unmoved < tried {
+		if e.searches <= 0 && unmoved < tried {
 			return
-		} else if steps := w.movingOff(users[tried].service, lane); steps != nil {
-			leave(users[tried], steps)
+		} else if w.moveOff(users[tried].service, lane, e) {
+			excess -= users[tried].part
 		} else {
 			unmoved++
 		}
@@ -78,42 +147,36 @@ func (w *work) relieve(lane fabric.Lane, gone *set[*service]) {
 	}
 	left := w.capacity(lane)
 	for i, u := range slices.Backward(users) {
-		if u.part <= left {
+		switch age := w.age(u.date); {
+		case u.part <= left:
 			left -= u.part
-		} else if w.age(u.date) >= overbooking && (i < tried || w.searches > 0) {
-			var steps []step
-			if i >= tried {
-				steps = w.movingOff(u.service, lane)
-			}
-			if steps == nil {
-				steps = w.parking(w.book(u.service), 0, w.refusalAt(u.service, lane))
-			}
-			leave(u, steps)
+		case age < atOnce: // Its time runs from now on, whatever becomes of its path.
+			w.out.add(w.policing(w.book(u.service), uint64(u.rate), true))
+		case age >= overbooking && (i < tried || e.searches > 0 && !w.moveOff(u.service, lane, e)):
+			w.stop(u.service)
 		}
 	}
 }
 
-// movingOff returns the next steps that take a service off a lane, or nil if no other path has room.
-func (w *work) movingOff(s *service, lane fabric.Lane) []step {
-	w.searches--
-	p := w.place(s, true)
-	if len(p.steps) == 0 || !p.demands[0].found || sumAt(p.demands[0].laid, lane).paths > 0 {
-		w.count(p)
-		return nil
-	}
-	return w.commit(p)
+// stop has a service wait for the first overbooked lane of its path.
+func (w *work) stop(s *service) {
+	own := w.holdingsAt(s, s.rate)
+	first := own[slices.IndexFunc(own, w.isOver)]
+	w.out.add(w.parking(w.book(s), 0, w.refusalAt(s, first.lane)))
+	w.visited.put(s, true)
+	w.moved[s] = nil
 }
 
-// newcomersFirst puts users in the order in which they give way, so that a repair takes no room from a path that was there before.
-// Those that came together get one date, and go by their numbers: a new service that raced a move must not win.
-func newcomersFirst(users []user) {
-	slices.SortFunc(users, func(a, b user) int { return cmp.Compare(b.date, a.date) })
-	for i := 1; i < len(users); i++ {
-		if users[i-1].date-users[i].date < atOnce {
-			users[i].date = users[i-1].date
-		}
+// moveOff takes the next steps that get a service off a lane, and reports whether another path has room.
+func (w *work) moveOff(s *service, lane fabric.Lane, e *errand) bool {
+	p := w.place(s, e)
+	e.searches--
+	if e.count(p); len(p.steps) == 0 || !p.demands[0].found || sumAt(p.demands[0].laid, lane).paths > 0 {
+		return false
 	}
-	slices.SortFunc(users, func(a, b user) int { return cmp.Or(cmp.Compare(b.date, a.date), byNumber(b.service, a.service)) })
+	w.out.add(w.commit(p))
+	w.visited.put(s, true)
+	return true
 }
 
 // usersOf returns the working services whose paths have a part of a lane.
@@ -131,6 +194,6 @@ func (x *index) usersOf(lane fabric.Lane) (users []*service) {
 			}
 		}
 	}
-	slices.SortFunc(users, byNumber)
+	slices.SortFunc(users, byRank)
 	return slices.Compact(users)
 }

@@ -155,9 +155,9 @@ func (w *work) lay(b *book, c *fabric.Chain, l layout, turn bool) (steps []step)
 		turn = len(steps) == 0
 	}
 	// An ingress that has lost its rule no longer knows what it had retired. A decision to each switch voids any removal that is on its way.
-	again, rate := b.ingress == nil && len(b.others) > 1, w.rateOf(b)
+	again, rate, overbooks := b.ingress == nil && len(b.others) > 1, w.rateOf(b), false
 	if d := w.demandFor(b.Terms); d != nil {
-		rate, d.laid, d.found = uint64(d.Rate), w.claimsIn(d, l), true
+		rate, overbooks = uint64(d.Rate), w.give(d, l)
 	}
 	for i, stop := range c.Stops {
 		if i == 0 && !turn {
@@ -170,7 +170,7 @@ func (w *work) lay(b *book, c *fabric.Chain, l layout, turn bool) (steps []step)
 		r := b.Rule(&c.Chain, i, hops)
 		if i == 0 {
 			r.Retired = max(b.highest, c.Serial)
-			b.police(&r, rate)
+			b.police(&r, rate, overbooks)
 		}
 		if r.Deliver != nil {
 			r.Reserved = l.reserved

@@ -45,6 +45,8 @@ type world struct {
 	before int64
 	// tamper, unless nil, changes each decision on its way.
 	tamper func(*device, *pb.RuleChange) *pb.RuleChange
+	// mix, unless nil, puts another release's decisions in the place of some. See testdata/mixed.sh.
+	mix func(map[ident.Switch]*pb.RuleChange)
 	// observe, unless nil, is shown each version.
 	observe func(*view.View)
 }
@@ -87,7 +89,11 @@ type letter struct {
 }
 
 func newWorld(tb testing.TB, network *netfile.Network, seed uint64) *world {
-	w := &world{Net: viewtest.New(tb, network), tb: tb, rng: rand.New(rand.NewPCG(seed, 1)), cut: map[wire]bool{}, dear: map[wire]uint32{}}
+	return worldOn(tb, viewtest.New(tb, network), seed)
+}
+
+func worldOn(tb testing.TB, net *viewtest.Net, seed uint64) *world {
+	w := &world{Net: net, tb: tb, rng: rand.New(rand.NewPCG(seed, 1)), cut: map[wire]bool{}, dear: map[wire]uint32{}}
 	w.Unsigned = true
 	w.commit(time.Millisecond, w.Rules.Entry())
 	for i := range w.S {
@@ -242,7 +248,9 @@ func (w *world) tell(d *device) (entries []*evidence.Entry) {
 // decide derives the newest version's round, if it is one, and posts the decisions.
 func (w *world) decide(note any) (changes map[ident.Switch]*pb.RuleChange) {
 	if r, is := paths.RoundAt(w.View, w.before); is {
-		changes = w.deriver.Derive(r, w.routers.At(w.View))
+		if changes = w.deriver.Derive(r, w.routers.At(w.View)); w.mix != nil {
+			w.mix(changes)
+		}
 	}
 	for sw, d := range w.devices {
 		if change := changes[ident.Switch(sw)]; change != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -24,11 +25,15 @@ func (x *index) loads() []load {
 	}
 	turns := make([]struct{ along, against load }, len(x.all))
 	for _, s := range x.services {
-		own := load{reserved: fabric.Reserved(&s.Service, s.course.Rate)}
+		if s.course.Breach != lawful.None && !s.delivered { // The controllers keep no room for a path that they are to remove.
+			continue
+		}
+		own, excess := load{reserved: fabric.Reserved(&s.Service, s.course.Rate)}, load{reserved: fabric.Excess(&s.Service, s.course.Rate)}
 		if s.delivered {
-			own.used = own.reserved
+			own.used, excess.used = own.reserved, excess.reserved
 		}
 		for _, id := range s.turns {
+			turns[id].along.add(excess, 1)
 			if turns[id].along.add(own, 1); s.Line {
 				turns[id].against.add(own, 1)
 			}

@@ -16,11 +16,12 @@ const (
 	Rules2
 	Rules3
 	Rules4
+	Rules5
 
 	// BaseRules are those of a plan that names none. Earlier ones serve only to replay stored blocks.
 	BaseRules = Rules3
 	// CurrentRules are the latest that this program knows. It founds clusters under them.
-	CurrentRules = Rules4
+	CurrentRules = Rules5
 )
 
 // Entry returns the entry that moves a view to these rules. Nobody signs or sends it. Each voter puts it in

@@ -13,7 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Rules are those of the only views that this program decides from, and whose decisions it takes.
+// Rules are the first under which this program decides. Its certificates name them under later ones too, since what a switch is told has not changed.
 const Rules = evidence.Rules4
 
 // ErrUncertified reports a decision that too few controllers have signed.

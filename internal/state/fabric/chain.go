@@ -84,7 +84,7 @@ func (c *Chain) Date() (date int64) {
 
 // Parked reports whether the first switch drops the packets. It then only remembers which chains are retired.
 func (c *Chain) Parked() bool {
-	return c.Rules[0] != nil && c.Rules[0].Send != nil && c.Rules[0].Send.Hops[0] == segment.Nowhere
+	return c.Rules[0] != nil && c.Rules[0].Parked()
 }
 
 // End returns the last stop's switch.

@@ -2,6 +2,7 @@ package fabric
 
 import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
@@ -72,6 +73,14 @@ func Reserved(s *plan.Service, rate uint64) int64 {
 		return 0
 	}
 	return int64(min(rate, uint64(s.Bandwidth)))
+}
+
+// Excess returns what a direction of a service lets in beyond its bandwidth, until its ingress has lowered a policer of some rate. That room is not for sale.
+func Excess(s *plan.Service, rate uint64) int64 {
+	if s.Bandwidth == 0 || rate <= uint64(s.Bandwidth) {
+		return 0
+	}
+	return int64(min(rate, uint64(netfile.MaxRate)) - uint64(s.Bandwidth))
 }
 
 // Lacking returns the lane for want of which a service's ingress says that it was refused its bandwidth, if it names one.

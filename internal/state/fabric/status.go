@@ -230,6 +230,8 @@ func (f *Fabric) blameCapacity(found *Finding, s *plan.Service, c *Course, as Fi
 	if lane, lacks := f.Lacking(s, c.Refused); lacks {
 		from, wire := f.Start(lane)
 		found.add(Finding{as.State, as.Why, from, wire.Port})
+	} else if rule := (segment.Rule{Rate: c.Rate, Refused: c.Refused}); rule.Overbooks() && c.Rate < uint64(s.Bandwidth) {
+		found.add(Finding{as.State, as.Why, s.From, ""})
 	}
 }
 

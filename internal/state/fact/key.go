@@ -22,6 +22,7 @@ const (
 	areaAwaited     = 0x15
 	areaCircuit     = 0x16
 	areaSpan        = 0x17
+	areaRight       = 0x18
 	areaSwitch      = 0x80
 
 	partStream = 0x00

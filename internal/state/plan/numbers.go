@@ -27,6 +27,24 @@ func (h *Head) RingNumber(passed uint64) uint32 {
 	return runLength + (h.firstRun()+planRuns*runLength+place)%(runs*runLength)
 }
 
+// Order puts services' numbers in the order in which they were given out, the operators' first, until the ring comes round.
+func (h *Head) Order(number uint32) uint64 {
+	if number < runLength {
+		return uint64(number)
+	}
+	return uint64(runLength + (number+(runs-1)*runLength-h.firstRun())%(runs*runLength))
+}
+
+// Rank is Order for a number that is in use after so many of the ring's have been passed. It holds however often the ring comes round.
+func (h *Head) Rank(number uint32, passed uint64) uint64 {
+	const ringStart = (1 + planRuns) * runLength
+	order, now := h.Order(number), passed+h.Roster.LastRecovery*ringLeap
+	if order < ringStart || now < order-ringStart {
+		return order
+	}
+	return order + (now-(order-ringStart))/RingSize*RingSize
+}
+
 // usesRing reports whether the plan has numbers of the ring, as it can only after an earlier release's recovery into a late epoch.
 func (p *Plan) usesRing() bool {
 	return p.InRing(p.head.lastService) || slices.ContainsFunc(p.services, func(s Service) bool { return p.InRing(s.ID) })

@@ -69,6 +69,7 @@ func (ed *Editor) Apply(e *evidence.Entry, time int64) error {
 		ed.openStreams(old.NumSwitches())
 		ed.fenceStreams(old.NumSwitches())
 		ed.displace(old, time)
+		ed.keepPlannedRights(old)
 		return err
 	}
 }

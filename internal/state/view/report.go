@@ -94,6 +94,9 @@ func (ed *Editor) flush() {
 	b.sort()
 	ed.batch.EditGroups(b, b.workers())
 	ed.changed()
+	for i := range b.groups {
+		ed.noteIngresses(b.groups[i].sw, b.groups[i].ingresses)
+	}
 	if ed.keepsLinks() {
 		ed.settleAll(b.statements)
 	}

@@ -31,10 +31,13 @@ func (ed *Editor) applyRules(next evidence.Rules) error {
 	if err := next.Check(); err != nil {
 		return err
 	}
-	had := ed.hasRules3()
+	had, before := ed.hasRules3(), ed.rules
 	ed.rules, ed.key, ed.value = next, fact.RulesKey(), append(ed.value[:0], byte(next))
 	if ed.put(); ed.hasRules3() && !had {
 		ed.enterRules3()
+	}
+	if before < evidence.Rules5 && next >= evidence.Rules5 {
+		ed.enterRules5()
 	}
 	ed.openStreams(0)
 	return nil

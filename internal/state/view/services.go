@@ -19,14 +19,14 @@ func (s *state) Service(owner ident.Application, name string) (plan.Service, boo
 }
 
 // Services yields every service, by owner and then by name.
-func (v *View) Services() iter.Seq[plan.Service] {
+func (s *state) Services() iter.Seq[plan.Service] {
 	return func(yield func(plan.Service) bool) {
-		for _, s := range v.plan.Services() {
-			if !yield(s) {
+		for _, planned := range s.plan.Services() {
+			if !yield(planned) {
 				return
 			}
 		}
-		for _, value := range v.tree.Scan(serviceRanges[1]) {
+		for _, value := range s.tree.Scan(serviceRanges[1]) {
 			if !yield(must(plan.DecodeService(value))) {
 				return
 			}

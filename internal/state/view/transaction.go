@@ -67,6 +67,7 @@ func (t *transaction) operate(op *pb.Operation) plan.Refusal {
 	if op.Put == nil {
 		t.withdraw(old)
 		t.set(key, record, nil)
+		t.keepRight(old, plan.Service{})
 		return t.rebook(old.Bandwidth, 0)
 	}
 
@@ -87,6 +88,7 @@ func (t *transaction) operate(op *pb.Operation) plan.Refusal {
 	if t.set(key, record, s.Record()); refusal != 0 {
 		return refusal
 	}
+	t.keepRight(old, s)
 	return t.rebook(old.Bandwidth, s.Bandwidth)
 }
 
@@ -215,6 +217,7 @@ func (ed *Editor) displace(old *plan.Plan, time int64) {
 		} else {
 			t.withdraw(s)
 		}
+		(&transaction{Editor: ed}).keepRight(s, plan.Service{})
 		s.ID = 0
 		ed.store(fact.ServiceKey(s.Owner, s.Name), s.Record())
 	}

@@ -72,6 +72,8 @@ type group struct {
 	stream fact.Stream
 	// reports counts its own.
 	reports int
+	// ingresses has the rules among them that bear on a fact.Right.
+	ingresses []ingress
 }
 
 func (b *writeSet) addTask(sw ident.Switch, t task) {
@@ -114,6 +116,7 @@ func takeWriteSet() *writeSet {
 func (b *writeSet) release() {
 	clear(b.tasks)
 	clear(b.statements)
+	clear(b.groups)
 	*b = writeSet{tasks: b.tasks[:0], statements: b.statements[:0], order: b.order[:0], groups: b.groups[:0]}
 	select {
 	case spareWriteSets <- b:
@@ -198,7 +201,7 @@ func (b *writeSet) Edit(i int, batch *merkle.Batch) {
 			w.restate(&b.statements[t.statement])
 		}
 	}
-	if g.reports > 0 {
+	if g.ingresses = w.ingresses; g.reports > 0 {
 		batch.Put(fact.AppendStreamKey(w.key[:0], w.sw), w.stream.Append(w.value[:0]))
 	}
 }
@@ -264,9 +267,10 @@ func (b *writeSet) superseded(list []int) []int {
 // writer edits the records of one switch.
 type writer struct {
 	*writeSet
-	batch  *merkle.Batch
-	sw     ident.Switch
-	stream *fact.Stream
+	batch     *merkle.Batch
+	sw        ident.Switch
+	stream    *fact.Stream
+	ingresses []ingress
 	// Scratch, large enough for all but unusual flows.
 	key   [keyRoom]byte
 	value [fact.StreamSize]byte
@@ -337,6 +341,9 @@ func (w *writer) changeFlows(o *pb.Observation, time int64) (applied bool) {
 			}
 		}
 		w.batch.Put(key, value)
+		if own, entry, is := evidence.EntryOf(flow); is && w.rules >= evidence.Rules5 {
+			w.ingresses = appendIngress(w.ingresses, own, entry, time)
+		}
 	case *pb.Observation_FlowDelete:
 		w.batch.Delete(fact.AppendFlowKey(w.key[:0], w.sw, w.understood(kind.FlowDelete)))
 	case *pb.Observation_FlowsClear:

@@ -1,0 +1,151 @@
+package view
+
+import (
+	"encoding/binary"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+)
+
+// A switch that boots loses its rules, and a service with other ends gets another number. Neither may cost a service its room,
+// so from rules 5 on the view keeps a fact.Right. Which ingress entries segment.Entry.Item decodes is thus a part of those rules.
+
+// Right returns that of the service with a number, if the view has one.
+func (s *state) Right(number uint32) (fact.Right, bool) {
+	record, has := s.tree.Get(fact.RightKey(number))
+	if !has {
+		return fact.Right{}, false
+	}
+	return must(fact.DecodeRight(record)), true
+}
+
+// RightChanges yields the number of each Right that differs in another version's tree.
+func (v *View) RightChanges(since merkle.Tree) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for change := range merkle.Diff(since, v.tree, merkle.Prefix(fact.RightsPrefix())) {
+			if !yield(binary.BigEndian.Uint32(change.Key[len(fact.RightsPrefix()):])) {
+				return
+			}
+		}
+	}
+}
+
+// keepRight follows a change of a service. Either may be the zero Service.
+func (t *transaction) keepRight(was, is plan.Service) {
+	had, has := was.ID != 0 && was.Bandwidth != 0, is.ID != 0 && is.Bandwidth != 0
+	if t.rules < evidence.Rules5 || had == has && (!has || was.ID == is.ID && was.From == is.From) {
+		return
+	}
+	t.flush()
+	right, known := t.Right(was.ID)
+	if known {
+		t.set(fact.RightKey(was.ID), right.Record(), nil)
+	}
+	if !has {
+		return
+	}
+	if right.First = is.From; !known {
+		right.Rank = t.plan.Head().Rank(is.ID, fact.DecodeRing(t.record(fact.RingKey())).Passed)
+	}
+	t.set(fact.RightKey(is.ID), nil, right.Record())
+}
+
+// keepPlannedRights follows the changes of the operators' services since an earlier plan.
+func (ed *Editor) keepPlannedRights(old *plan.Plan) {
+	if old == ed.plan || ed.rules < evidence.Rules5 {
+		return
+	}
+	for key := range plan.Diff(old, ed.plan) {
+		if name, isService := plan.ServiceOfKey(key); isService {
+			was, _ := old.Service(name)
+			is, _ := ed.plan.Service(name)
+			(&transaction{Editor: ed}).keepRight(was, is)
+		}
+	}
+}
+
+// enterRules5 gives each service with a bandwidth its right, as far as the ingress rules in the view show it.
+func (ed *Editor) enterRules5() {
+	var sold []plan.Service
+	for s := range ed.Services() {
+		if s.Bandwidth != 0 {
+			sold = append(sold, s)
+		}
+	}
+	firsts := map[ident.Switch]bool{}
+	for _, s := range sold {
+		(&transaction{Editor: ed}).keepRight(plan.Service{}, s)
+		firsts[s.From] = true
+	}
+	for _, sw := range slices.Sorted(maps.Keys(firsts)) {
+		var rules []ingress
+		for key, record := range ed.tree.Scan(merkle.Prefix(fact.AppendEntryKey(nil, sw, []byte{byte(segment.KindIngress)}))) {
+			own, _ := fact.EntryKey(key)
+			value, date, _ := fact.DecodeEntry(record) // The view wrote it.
+			rules = appendIngress(rules, own, value, date)
+		}
+		ed.noteIngresses(sw, rules)
+	}
+}
+
+// ingress is what a reported ingress rule says of its service's right. One with no rate says that the service was refused.
+type ingress struct {
+	number    uint32
+	path      fact.Path
+	rate      uint64
+	overbooks bool
+	time      int64
+}
+
+// appendIngress adds an entry, if it says anything of a right.
+func appendIngress(rules []ingress, key, value []byte, time int64) []ingress {
+	if segment.Kind(key[0]) != segment.KindIngress {
+		return rules
+	}
+	item, _ := segment.Entry{Key: string(key), Value: string(value)}.Item()
+	switch r, sound := item.(segment.Rule); {
+	case sound && r.Parked() && r.Refused.Rate != 0:
+		return append(rules, ingress{number: r.Service})
+	case sound && !r.Parked() && r.Rate != 0:
+		return append(rules, ingress{r.Service, fact.PathOf(&r), r.Rate, r.Overbooks(), time})
+	}
+	return rules
+}
+
+// after returns a right as the rule leaves it.
+func (r ingress) after(right fact.Right) fact.Right {
+	if r.rate == 0 {
+		return fact.Right{First: right.First, Rank: right.Rank}
+	}
+	if r.rate > right.Granted {
+		right.Admitted = r.time
+	}
+	if r.overbooks && !right.Overbooks || !r.overbooks && r.path != right.Path {
+		right.Moved = r.time
+	}
+	if r.path != right.Path {
+		right.Path, right.Former = r.path, right.Path
+	}
+	right.Granted, right.Overbooks = r.rate, r.overbooks
+	return right
+}
+
+// noteIngresses takes in some rules of a switch, in order. No switch has a say in another's services.
+func (ed *Editor) noteIngresses(sw ident.Switch, rules []ingress) {
+	for _, r := range rules {
+		was, known := ed.Right(r.number)
+		if !known || was.First != sw {
+			continue
+		}
+		if is := r.after(was); is != was {
+			ed.store(fact.RightKey(r.number), is.Record())
+		}
+	}
+}
