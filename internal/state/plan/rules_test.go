@@ -24,7 +24,7 @@ func TestTheRulesOnlyRiseAndOnlyByTheOperators(t *testing.T) {
 	}
 	refusal := func(_ *plan.Change, err error) error { return err }
 	for want, err := range map[string]error{
-		"cannot move to version 4": refusal(next.NewChange(finalize, "")),
+		"cannot move to version 5": refusal(next.NewChange(finalize, "")),
 		"cannot move to version 3": refusal(next.NewChange(&pb.PlanEdit{Rules: 3}, "")),
 		"knows only up to":         refusal(old.NewChange(&pb.PlanEdit{Rules: 256 + finalize.Rules}, "")),
 		"may only drain":           refusal(old.NewOnCallChange(finalize, "")),
