@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -93,33 +92,89 @@ func (m *model) beginRights() {
 	}
 }
 
+// ingressRule is what a right follows of one.
+type ingressRule struct {
+	number        uint32
+	rate, refused uint64
+	parked        bool
+	path          string
+}
+
+// ingressOf reads an entry. It is not ok if that is no ingress rule. It looks for no fault but a short one, since no drill's switch reports any.
+func ingressOf(key, value []byte) (r ingressRule, ok bool) {
+	const ingressKind, nowhere = 5, lastAdjacency + 1
+	const screens, filters, sends, delivers, polices, refuses = 1, 2, 4, 8, 16, 32
+	if ok = len(key) > 0 && key[0] == ingressKind; !ok {
+		return r, false
+	}
+	skip := func(size uint64) {
+		ok = ok && size <= uint64(len(value))
+		value = value[min(size, uint64(len(value))):]
+	}
+	// next returns the first of so many numbers.
+	next := func(count int) (first uint64) {
+		for i := range count {
+			n, size := binary.Uvarint(value)
+			if ok = ok && size > 0; ok && i == 0 {
+				first = n
+			}
+			skip(uint64(max(size, 0)))
+		}
+		return first
+	}
+	parts := next(1)
+	r.number = uint32(next(2))
+	for _, inspects := range []uint64{screens, filters} {
+		if parts&inspects != 0 {
+			skip(17)
+		}
+	}
+	if parts&polices != 0 {
+		r.rate = next(1)
+	}
+	if parts&refuses != 0 {
+		r.refused = next(3)
+	}
+	var hops, stops []byte
+	if parts&sends != 0 {
+		next(3)
+		for count := next(1); count > 0 && ok; count-- {
+			hops = binary.BigEndian.AppendUint16(hops, uint16(next(1)))
+		}
+		r.parked = len(hops) > 0 && binary.BigEndian.Uint16(hops) == nowhere
+	}
+	if parts&delivers != 0 {
+		skip(next(1))
+		next(1)
+		skip(6)
+		for ways := next(1); ways > 0 && ok; ways-- {
+			next(3)
+			next(int(min(next(1), uint64(len(value)))))
+		}
+	}
+	skip(next(1))
+	next(1)
+	for count := next(1); count > 0 && ok; count-- {
+		stops = append(stops, fourBytes(uint32(next(2)))...)
+	}
+	r.path = string(fourBytes(crc32.ChecksumIEEE(stops))) + string(hops)
+	return r, ok
+}
+
 // noteIngress takes in a flow that a switch has set.
 func (m *model) noteIngress(sw uint32, f *pb.Flow, time int64) {
-	key, value := segmentOf(f, len(m.book.rights) > 0)
-	item, _ := segment.Entry{Key: string(key), Value: string(value)}.Item()
-	rule, _ := item.(segment.Rule)
-	r, known := m.book.rights[rule.Service]
-	if !known || rule.Ingress == nil || r.first != uint64(sw) {
+	rule, ok := ingressOf(segmentOf(f, len(m.book.rights) > 0))
+	r, known := m.book.rights[rule.number]
+	switch was := r; {
+	case !ok || !known || r.first != uint64(sw):
 		return
-	}
-	var path []byte
-	for _, stop := range rule.Chain.Stops {
-		path = append(path, fourBytes(uint32(stop.Switch))...)
-	}
-	path = fourBytes(crc32.ChecksumIEEE(path))
-	for i := 0; rule.Send != nil && i < len(rule.Send.Hops); i++ {
-		path = binary.BigEndian.AppendUint16(path, uint16(rule.Send.Hops[i]))
-	}
-	switch parked := rule.Send != nil && rule.Send.Hops[0] == segment.Nowhere; {
-	case parked && rule.Refused.Rate != 0:
+	case rule.parked && rule.refused != 0:
 		r = right{first: r.first, rank: r.rank}
-	case !parked && rule.Rate != 0:
-		was := r
-		r.granted, r.path, r.overbooks = rule.Rate, string(path), 0
-		if r.path != was.path {
+	case !rule.parked && rule.rate != 0:
+		if r.granted, r.path, r.overbooks = rule.rate, rule.path, 0; r.path != was.path {
 			r.former = was.path
 		}
-		if 0 < rule.Refused.Rate && rule.Refused.Rate <= rule.Rate {
+		if 0 < rule.refused && rule.refused <= rule.rate {
 			r.overbooks = 1
 		}
 		if r.granted > was.granted {
@@ -129,5 +184,5 @@ func (m *model) noteIngress(sw uint32, f *pb.Flow, time int64) {
 			r.moved = uint64(time)
 		}
 	}
-	m.book.rights[rule.Service] = r
+	m.book.rights[rule.number] = r
 }

@@ -27,6 +27,10 @@ func (d *drill) anyIngress(rng *rand.Rand) []byte {
 	s.ID = max(s.ID, 1)
 	chain := segment.Chain{Stops: []segment.Stop{{Switch: s.From}, {Switch: ident.Switch(rng.IntN(2))}}}
 	r := fabric.New(d.view).Terms(&s).Rule(&chain, 0, []segment.Hops{{1}, {1}, {2, 300}, {segment.Nowhere}}[rng.IntN(4)])
+	if rng.IntN(8) == 0 {
+		r = fabric.New(d.view).Terms(&s).Rule(&segment.Chain{Stops: []segment.Stop{{Switch: s.From, Filter: true}}}, 0, nil)
+		r.Reserved = []segment.Way{{Hops: segment.Hops{1, 200}}}[:rng.IntN(2)]
+	}
 	r.Rate, r.Refused.Rate = rng.Uint64N(4)*10e6, rng.Uint64N(2)*rng.Uint64N(4)*10e6
 	if rng.IntN(8) == 0 {
 		s.From++

@@ -206,10 +206,10 @@ func (x *index) rateOf(b *book) uint64 {
 }
 
 // give notes the layout that a demand has got, and reports whether its ingress is to say that it overbooks. A service that only lays lost rules again has not come last.
-func (w *work) give(d *demand, l layout) (overbooks bool) {
+func (w *work) give(d *demand, b *book, l layout) (overbooks bool) {
 	d.laid, d.found = w.claimsIn(d, l), true
 	d.overbooks = d.Lenient && w.exceeds(d, d.laid)
-	return d.overbooks && d.service.whole || d.service.state == room.Overbooking && w.crowds(d.laid)
+	return d.overbooks && b.current != nil && !slices.Contains(b.current.Rules, nil) || d.service.state == room.Overbooking && w.crowds(d.laid)
 }
 
 // overbooks reports whether a service's ingress says so, of a plan in which it can.

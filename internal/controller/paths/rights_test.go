@@ -176,6 +176,18 @@ func TestNoRewriteOrRerouteChangesWhoCameLastOrWhen(t *testing.T) {
 	}
 }
 
+func TestAServiceWhoseLinkIsUnwiredComesLast(t *testing.T) {
+	s := newShop(t, "a-b b-z a-z")
+	s.put("gold", "10.0.0.0/8 10M", "a")
+	s.put("basic", "10.0.0.0/8 70M", "a")
+	s.settle()
+	s.put("gold", "10.0.0.0/8 80M", "a")
+	s.pass(15 * time.Second)
+	s.edit(&pb.PlanEdit{Unwire: []*pb.PlanPort{{Switch: uint32(s.id("a")), Port: "b"}}})
+	s.pass(40 * time.Second)
+	s.stands("basic: a z 70M, gold: no_capacity at a:z")
+}
+
 func TestALoweredCapacityStopsTheLastToComeThoughAnotherWasRewritten(t *testing.T) {
 	for name, change := range rewrites {
 		t.Run(name, func(t *testing.T) {

@@ -157,7 +157,7 @@ func (w *work) lay(b *book, c *fabric.Chain, l layout, turn bool) (steps []step)
 	// An ingress that has lost its rule no longer knows what it had retired. A decision to each switch voids any removal that is on its way.
 	again, rate, overbooks := b.ingress == nil && len(b.others) > 1, w.rateOf(b), false
 	if d := w.demandFor(b.Terms); d != nil {
-		rate, overbooks = uint64(d.Rate), w.give(d, l)
+		rate, overbooks = uint64(d.Rate), w.give(d, b, l)
 	}
 	for i, stop := range c.Stops {
 		if i == 0 && !turn {

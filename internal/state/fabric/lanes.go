@@ -52,10 +52,13 @@ func (f *Fabric) AppendShares(shares []Share, c Crossing, p Passage) []Share {
 	return shares
 }
 
-// AppendHopShares appends those of some hops from a switch.
+// AppendHopShares appends those of some hops from a switch, as far as they lead.
 func (f *Fabric) AppendHopShares(shares []Share, from ident.Switch, hops segment.Hops, detour bool) []Share {
 	for _, a := range hops {
 		links := f.Links(from, a)
+		if len(links) == 0 {
+			break
+		}
 		for _, id := range links {
 			if f.plan.Capacity(id) != 0 {
 				shares = append(shares, Share{f.Lane(from, id), uint16(len(links)), detour})
