@@ -108,12 +108,10 @@ func (w *work) admit(in intake) {
 	// Each kind has its own bounds, so that no number of services that fit nowhere can use up another's.
 	var all []*service
 	bound, errands := w.spanning(layWork), map[*service]*errand{}
-	add := func(services []*service, e errand) []*service {
-		taken := w.take(services, bound, layWork)
-		for _, s := range taken {
+	add := func(services []*service, e errand) {
+		for _, s := range w.take(services, bound, layWork) {
 			all, errands[s] = append(all, s), &e
 		}
-		return taken
 	}
 	asking = earliest(asking, bound+1)
 	add(asking, errand{searches: w.spanning(searchWork), inOrder: true})

@@ -88,7 +88,10 @@ const (
 // phases yields the window's ticks modulo a period, and whether each is an earlier round's too.
 func (w window) phases(p period) iter.Seq2[int, bool] {
 	return func(yield func(int, bool) bool) {
-		for tick := w.after + 1; tick <= w.last && yield(int(tick%uint64(p)), tick <= w.own); tick++ {
+		for tick := w.after + 1; tick <= w.last; tick++ {
+			if !yield(int(tick%uint64(p)), tick <= w.own) {
+				return
+			}
 		}
 	}
 }

@@ -136,7 +136,8 @@ func (w *work) relieve(lane fabric.Lane, e *errand) {
 	for ; tried < len(users) && excess > 0 && unmoved < room.MaxUnmoved; tried++ {
 		if e.searches <= 0 && unmoved < tried {
 			return
-		} else if w.moveOff(users[tried].service, lane, e) {
+		}
+		if w.moveOff(users[tried].service, lane, e) {
 			excess -= users[tried].part
 		} else {
 			unmoved++
