@@ -27,6 +27,7 @@ require (
 )
 
 require (
+	github.com/google/nftables v0.3.0
 	github.com/mdlayher/netlink v1.11.2
 	github.com/osrg/gobgp/v4 v4.13.0
 	go.yaml.in/yaml/v3 v3.0.5

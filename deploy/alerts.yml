@@ -216,6 +216,13 @@ groups:
         annotations:
           summary: Another program writes flows in Cairn's bridge, and they act until the agent undoes them.
           description: "`cairnctl links` names the switches. Stop that program."
+      - alert: CairnHostOpen
+        expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_switch_faults{job="cairn", kind="host_open"})) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Tenants' frames may reach a switch's own Linux, since its agent cannot keep that off the adopted ports.
+          description: "`cairnctl links` names the switches. Their agents need nftables and CAP_NET_ADMIN."
       - alert: CairnSwitchFaults
         expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_switch_faults{job="cairn", kind=~"no_room|gate_shut|table_full"})) > 0
         for: 10m

@@ -210,7 +210,15 @@ tests:
       - {series: 'cairn_switch_faults{job="cairn", instance="c1", kind="no_room"}', values: 0x11 2x12}
       - {series: 'cairn_switch_faults{job="cairn", instance="c2", kind="no_room"}', values: 0x11 2x12}
       - {series: 'cairn_switch_faults{job="cairn", instance="c3", kind="no_room"}', values: 9x11 0x12}
+      - {series: 'cairn_switch_faults{job="cairn", instance="c1", kind="host_open"}', values: 0x5 1x18}
+      - {series: 'cairn_switch_faults{job="cairn", instance="c2", kind="host_open"}', values: 0x5 1x18}
+      - {series: 'cairn_switch_faults{job="cairn", instance="c3", kind="host_open"}', values: 9x5 0x18}
     promql_expr_test:
+      - {expr: 'ALERTS{alertname="CairnHostOpen"}', eval_time: 3m}
+      - expr: ALERTS{alertname="CairnHostOpen"}
+        eval_time: 10m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="CairnHostOpen", alertstate="firing", severity="page"}', value: 1}
       - {expr: 'ALERTS{alertname=~"CairnForeignFlows|CairnSwitchFaults"}', eval_time: 3m}
       - expr: ALERTS{alertname=~"CairnForeignFlows|CairnSwitchFaults"}
         eval_time: 4m30s

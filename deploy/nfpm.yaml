@@ -25,6 +25,9 @@ contents:
   - { src: deploy/systemd/hardening.conf, dst: /lib/systemd/system/cairn-agent.service.d/hardening.conf }
   - { src: deploy/systemd/hardening.conf, dst: /lib/systemd/system/cairn-router-agent.service.d/hardening.conf }
   - { src: deploy/systemd/packets.conf, dst: /lib/systemd/system/cairn-router-agent.service.d/packets.conf }
+  - { src: deploy/systemd/hardening.conf, dst: /lib/systemd/system/cairn-shield.service.d/hardening.conf }
+  - { src: deploy/systemd/shield.conf, dst: /lib/systemd/system/cairn-shield.service.d/shield.conf }
+  - { src: deploy/systemd/shield.conf, dst: /lib/systemd/system/cairn-agent.service.d/shield.conf }
   - { src: deploy/cable-filters, dst: /usr/lib/cairn/cable-filters, file_info: { mode: 0o755 } }
   - { src: deploy/systemd/sysusers.conf, dst: /usr/lib/sysusers.d/cairn.conf }
   - { src: deploy/systemd/tmpfiles.conf, dst: /usr/lib/tmpfiles.d/cairn.conf }

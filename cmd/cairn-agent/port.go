@@ -48,7 +48,7 @@ func portCommand(path *string) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(adoptCommand(path), releaseCommand(path), listCommand(path))
+	cmd.AddCommand(adoptCommand(path), releaseCommand(path), listCommand(path), shieldCommand(path))
 	return cmd
 }
 
@@ -129,6 +129,17 @@ func releaseCommand(path *string) *cobra.Command {
 		return warnOfAppliance(cmd, sw)
 	})
 	return cmd
+}
+
+func shieldCommand(path *string) *cobra.Command {
+	return &cobra.Command{
+		Use:     "shield",
+		Short:   "Keep this machine's own Linux off the adopted ports, at a boot, before the agent starts",
+		Long:    "Keep this machine's own Linux off the adopted ports. Run it at each boot, after ovsdb-server has started and before the devices come up. 'port adopt' and the agent do the same.",
+		Example: "  cairn-agent port shield",
+		Args:    cobra.NoArgs,
+		RunE:    onSwitch(path, func(cmd *cobra.Command, sw ovs.Switch, _ []string) error { return sw.ShieldAtBoot(cmd.Context()) }),
+	}
 }
 
 func warnOfAppliance(cmd *cobra.Command, sw ovs.Switch) error {

@@ -210,6 +210,7 @@ func (w *worker) serve(ctx context.Context, a sink) error {
 	defer w.file.close()
 	mend := func(ctx context.Context) (*layout.Layout, error) {
 		found, err := w.Switch.Mend(ctx, w.ports.wantedBFD())
+		wake.Signal(w.shieldDue)
 		if last := uint16(w.lastZone.Load()); err == nil && last != 0 && last != found.LastZone {
 			err = w.Switch.KeepLastZone(ctx, last)
 		}

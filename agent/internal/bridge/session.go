@@ -53,6 +53,7 @@ func (w *worker) runSession(ctx context.Context) error {
 	group.Go(func() error { return s.awaitEnd(running) })
 	group.Go(func() error { return w.work(running, s) })
 	group.Go(func() error { w.ports.standInForBFD(running); return nil })
+	group.Go(func() error { w.keepShield(running); return nil })
 	if err := group.Wait(); err != nil || ctx.Err() == nil {
 		return err
 	}
@@ -113,6 +114,7 @@ func (w *worker) connect(ctx context.Context, s *session) (err error) {
 	reconciler.Store(s.reconciler)
 	s.reconciler.Reload(s.monitor.Flows)
 	w.ports.restore(s.monitor.Flows())
+	w.hostOpen.Store(w.Switch.Shield(ctx) != nil) // So the first report is true. keepShield says why.
 	_, err = w.pass(ctx, s, true)
 	return err
 }

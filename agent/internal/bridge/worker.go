@@ -37,6 +37,9 @@ type worker struct {
 	waypointFails bool
 	// lastZone is for the database to keep, or 0.
 	lastZone atomic.Uint32
+	// hostOpen says that the switch's own Linux is not known to be kept off the adopted ports. shieldDue wakes what keeps it off.
+	hostOpen  atomic.Bool
+	shieldDue chan struct{}
 	// contested is when another program's flows were last undone.
 	contested  time.Time
 	complaints struct{ foreign, refused, uncompiled, narrow rate.Sometimes }
@@ -45,7 +48,7 @@ type worker struct {
 func newWorker(c Config, d driver, file *stateFile, tickets *pipeline.Tickets, due chan struct{}) *worker {
 	w := &worker{Config: c, book: d.book, ports: d.ports, probes: d.probes, report: d.report, operator: d.operator, due: due, file: file, program: newProgram(*tickets)}
 	w.complaints.foreign.Interval, w.complaints.refused.Interval, w.complaints.uncompiled.Interval = time.Second, time.Minute, time.Minute
-	w.complaints.narrow.Interval = time.Minute
+	w.complaints.narrow.Interval, w.shieldDue = time.Minute, make(chan struct{}, 1)
 	return w
 }
 
@@ -205,6 +208,11 @@ func (w *worker) conditionsOf(here *site, lacking map[string]bool) map[string]bo
 	}
 	if time.Since(w.contested) < time.Minute {
 		all = append(all, segment.Condition{Kind: segment.ForeignFlows})
+	}
+	if w.hostOpen.Load() {
+		for name := range here.Ports {
+			all = append(all, segment.Condition{Kind: segment.HostOpen, Port: name})
+		}
 	}
 	if !lacking[basePart] && !w.ReportOnly {
 		all = append(all, segment.Condition{Kind: segment.Forwards})

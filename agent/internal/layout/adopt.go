@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -29,41 +28,50 @@ func (sw Switch) Rehearse(ctx context.Context, uses map[string]Use) (*Layout, er
 	if err != nil {
 		return nil, err
 	}
-	return new(s.layout()), s.adoptAll(new(edit), uses)
+	found, vetted := s.layout(), sw.vet(ctx, s, uses)
+	return &found, cmp.Or(s.adoptAll(new(edit), uses), vetted)
 }
 
 // AdoptAll is Adopt for several ports, in one transaction.
 func (sw Switch) AdoptAll(ctx context.Context, uses map[string]Use) error {
+	return sw.AdoptAwaiting(ctx, uses, nil)
+}
+
+// AdoptAwaiting is AdoptAll where some ports are known to lack their devices, as a stopped machine's does. Each works once that is there.
+func (sw Switch) AdoptAwaiting(ctx context.Context, uses map[string]Use, absent map[string]bool) error {
 	if _, err := sw.Rehearse(ctx, uses); err != nil {
 		return err
 	}
 	before, err := sw.settle(ctx)
-	if err != nil {
-		return err
-	}
-	var moving []attached
-	for name := range uses {
-		if i, exists := before.interfaces[name]; exists && i.bridge != Bridge {
-			moving = append(moving, i)
-		}
-	}
-	if err = sw.setShut(ctx, true, moving...); err == nil {
-		err = sw.Daemon.Forget(ctx, before.userspace())
+	if err == nil {
+		err = sw.Shield(ctx) // If that cannot be done, nothing is adopted.
 	}
 	if err == nil {
-		err = sw.revoking(ctx, before.userspace(), before.outdated(uses), func(s *survey, e *edit) error { return s.adoptAll(e, uses) })
+		err = sw.transfer(ctx, before, uses)
 	}
-	if err != nil {
-		return errors.Join(err, sw.setShut(context.WithoutCancel(ctx), false, moving...))
-	}
-	after, err := sw.settle(ctx)
 	if err != nil {
 		return err
 	}
-	for name, p := range after.layout().Ports {
-		if _, asked := uses[name]; !asked || p.Number != 0 {
-			continue
+	broken := func(s *survey) (names []string) {
+		for name, p := range s.layout().Ports {
+			if _, asked := uses[name]; asked && p.Number == 0 && !absent[name] {
+				names = append(names, name)
+			}
 		}
+		return names
+	}
+	shielding := sw.Shield(ctx)
+	after, err := sw.settle(ctx)
+	if err == nil && len(broken(after)) > 0 {
+		// ovs-vswitchd adds a tunnel to its new bridge while the old one still has it, and tries again only at the next change.
+		if _, err = sw.Database.Transact(ctx, ovsdb.Mutate("Open_vSwitch", "next_cfg", "+=", 1)); err == nil {
+			after, err = sw.settle(ctx)
+		}
+	}
+	if err = cmp.Or(err, shielding); err != nil {
+		return err
+	}
+	for _, name := range broken(after) {
 		why := cmp.Or(string(after.interfaces[name].Error), "Open vSwitch has not given it its number")
 		_, existed := before.interfaces[name]
 		if _, recorded := before.record.Ports[name]; existed || recorded {
@@ -73,6 +81,36 @@ func (sw Switch) AdoptAll(ctx context.Context, uses map[string]Use) error {
 		}
 	}
 	return err
+}
+
+// transfer writes the adoptions.
+func (sw Switch) transfer(ctx context.Context, before *survey, uses map[string]Use) error {
+	var moving []attached
+	var retired []openflow.PortNumber
+	for name := range uses {
+		if i, exists := before.interfaces[name]; exists && i.bridge != Bridge {
+			moving = append(moving, i)
+		}
+		if a, recorded := before.record.Ports[name]; recorded && !before.keepsNumber(name) {
+			retired = append(retired, a.Number)
+		}
+	}
+	err := sw.shutToMove(ctx, true, moving)
+	if err == nil {
+		err = sw.retire(ctx, before.userspace(), retired)
+	}
+	if err == nil {
+		err = sw.revoking(ctx, before.userspace(), before.outdated(uses), func(s *survey, e *edit) error { return s.adoptAll(e, uses) })
+	}
+	if err != nil {
+		return errors.Join(err, sw.shutToMove(context.WithoutCancel(ctx), false, moving))
+	}
+	return nil
+}
+
+func (s *survey) keepsNumber(name string) bool {
+	_, sealed := s.sealed(name)
+	return sealed && !s.record.Ports[name].Leaving
 }
 
 func (s *survey) adoptAll(e *edit, uses map[string]Use) error {
@@ -92,17 +130,20 @@ func (s *survey) adopt(e *edit, name string, use Use) (err error) {
 		return err
 	}
 	a := s.record.Ports[name]
-	if _, sealed := s.sealed(name); !sealed || a.Leaving {
+	if !s.keepsNumber(name) {
 		if a.Number, err = s.record.nextNumber(); err != nil {
 			return err
 		}
 		if i, exists := s.interfaces[name]; exists {
-			e.takeOver(i, a.Number)
+			s.takeOver(e, i, a.Number)
 			if i.bridge != Bridge {
-				a.Was = max(int(i.Ofport), 0)
+				a.Was, a.Protected = cmp.Or(max(int(i.Ofport), 0), int(i.OfportRequest)), a.Protected || i.port.Protected
+			}
+			if twin := s.interfaces[TwinName(name)]; twin.isCairnsPatch() {
+				e.do(ovsdb.Update("Port", i.twinColumns(a.Protected), ovsdb.Is(twin.port.UUID())))
 			}
 		} else {
-			e.attach(Bridge, e.newPort(name, true, ovsdb.Columns{"ofport_request": a.Number, "external_ids": seal(a.Number)}))
+			e.attach(Bridge, e.newPort(name, protected, ovsdb.Columns{"ofport_request": a.Number, "external_ids": seal(a.Number)}))
 		}
 	}
 	if !use.hasTwin() {
@@ -115,14 +156,23 @@ func (s *survey) adopt(e *edit, name string, use Use) (err error) {
 	return err
 }
 
-// takeOver keeps an interface's row, and so its type and options.
-func (e *edit) takeOver(i attached, n openflow.PortNumber) {
+// takeOver keeps a port's rows, and so its settings. With the number 0 it gets no seal.
+func (s *survey) takeOver(e *edit, i attached, n openflow.PortNumber) {
 	ids := maps.Clone(i.ExternalIDs)
-	maps.Copy(ids, seal(n))
+	delete(ids, shutKey)
+	delete(ids, numberKey)
+	columns := ovsdb.Columns{"ofport_request": ovsdb.Set(), "external_ids": ids}
+	if n != 0 {
+		maps.Copy(ids, seal(n))
+		columns["ofport_request"] = n
+	}
+	if i.bridge != Bridge {
+		s.keepAddress(e, i)
+	}
 	e.detach(i)
 	e.attach(Bridge, ovsdb.Ref(i.port.UUID()))
 	e.protect(i)
-	e.set(i.Name, ovsdb.Columns{"ofport_request": n, "external_ids": ids})
+	e.set(i.Name, columns)
 }
 
 func (s *survey) mayAdopt(name string, use Use) error {
@@ -149,8 +199,8 @@ func (s *survey) mayAdopt(name string, use Use) error {
 	return nil
 }
 
-// Release deletes an adopted port, and its twin. The agent removes its flows at the first step. But it may be dead, so the port is
-// also shut, which leaves them no effect. If Release fails, the port carries nothing until it is released or adopted again.
+// Release deletes an adopted port, and its twin. The agent removes its flows at the first step. But it may be dead, so they are
+// also deleted here, or a port that asked for the number would get them. If Release fails, the port carries nothing until it is released or adopted again.
 func (sw Switch) Release(ctx context.Context, name string) error {
 	s, _, err := sw.change(ctx, func(s *survey, _ *edit) error {
 		a, adopted := s.record.Ports[name]
@@ -161,6 +211,9 @@ func (sw Switch) Release(ctx context.Context, name string) error {
 		s.record.Ports[name] = a
 		return nil
 	})
+	if err == nil {
+		s, err = sw.settle(ctx) // Cairn's bridge may have been deleted.
+	}
 	if err != nil {
 		return err
 	}
@@ -169,14 +222,14 @@ func (sw Switch) Release(ctx context.Context, name string) error {
 			return err
 		}
 	}
-	if err := sw.Daemon.Forget(ctx, s.userspace()); err != nil {
+	if err := sw.retire(ctx, s.userspace(), []openflow.PortNumber{s.record.Ports[name].Number, s.record.Ports[name].TwinNumber}); err != nil {
 		return err
 	}
 	_, _, err = sw.change(ctx, func(s *survey, e *edit) error {
 		if !s.record.Ports[name].Leaving {
 			return fmt.Errorf("another program has released or adopted %s meanwhile", name)
 		}
-		if i, sealed := s.sealed(name); sealed {
+		if i := s.interfaces[name]; i.bridge == Bridge && len(i.port.Interfaces) == 1 {
 			e.detach(i)
 		}
 		delete(s.record.Ports, name)
@@ -185,7 +238,10 @@ func (sw Switch) Release(ctx context.Context, name string) error {
 	if err == nil {
 		_, err = sw.settle(ctx)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return sw.Shield(ctx)
 }
 
 // ForgoAppliance leaves the waypoint to its filter alone. Releasing the ports does not, since the appliance may only be getting new cables.
@@ -200,31 +256,4 @@ func (sw Switch) ForgoAppliance(ctx context.Context) error {
 		return nil
 	})
 	return err
-}
-
-// setShut takes interfaces of one bridge, and does nothing to one that has no device.
-func (sw Switch) setShut(ctx context.Context, shut bool, interfaces ...attached) error {
-	if len(interfaces) == 0 {
-		return nil
-	}
-	var ports sync.Map
-	conn, err := sw.Daemon.Connect(ctx, interfaces[0].bridge, func(e openflow.Event) {
-		if change, ok := e.(openflow.PortChange); ok {
-			ports.Store(ovsdb.Optional(change.Number), change.Port)
-		}
-	}, func(c *openflow.Conn) error {
-		const noFrames = 0xffff // No flow names this listener.
-		err := c.Watch(noFrames)
-		for _, i := range interfaces {
-			if p, present := ports.Load(i.Ofport); present && err == nil {
-				err = c.SetShut(p.(openflow.Port), shut)
-			}
-		}
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("shutting or opening ports of %s: %w", interfaces[0].bridge, err)
-	}
-	_ = conn.Close() // It says only that it was closed.
-	return nil
 }

@@ -101,6 +101,8 @@ type Layout struct {
 	// Operator is the name of the operator's bridge, and OperatorsPorts has the names of its ports.
 	Operator       string
 	OperatorsPorts map[openflow.PortNumber]string
+	// Bridges has the bridge of each interface, even of one with no device. A bridge's own port, and a patch port of Cairn's, gives its own name.
+	Bridges map[string]string
 	// Ports has all that are adopted, by name.
 	Ports map[string]Port
 	// These say that the patch ports with the fixed numbers lead where they should.
@@ -139,8 +141,10 @@ type adoption struct {
 	Use
 	Number     openflow.PortNumber
 	TwinNumber openflow.PortNumber `json:",omitempty"`
-	// Was is the number that the port had in the operator's bridge, which its twin takes.
+	// Was is the number that the port had in the operator's bridge, which its twin takes. It is 0 once another port has had it.
 	Was int `json:",omitempty"`
+	// Protected is what the port was there, and its twin is.
+	Protected bool `json:",omitempty"`
 	// Leaving says that it is being released, and is to have no flows.
 	Leaving bool `json:",omitempty"`
 }

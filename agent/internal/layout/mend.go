@@ -12,17 +12,21 @@ import (
 
 const noInBand = "disable-in-band"
 
+// protected is what every port of Cairn's bridge is.
+var protected = ovsdb.Columns{"protected": true}
+
 // edit is a transaction in the making.
 type edit []ovsdb.Operation
 
 func (e *edit) do(operations ...ovsdb.Operation) { *e = append(*e, operations...) }
 
 // newPort makes a port of one interface, and returns its reference.
-func (e *edit) newPort(name string, protected bool, columns ovsdb.Columns) any {
+func (e *edit) newPort(name string, port, columns ovsdb.Columns) any {
 	label := "row" + strconv.Itoa(len(*e))
+	row := ovsdb.Columns{"name": name, "interfaces": ovsdb.NewRef(label + "_interface")}
+	maps.Copy(row, port)
 	columns["name"] = name
-	e.do(ovsdb.Insert("Interface", label+"_interface", columns),
-		ovsdb.Insert("Port", label, ovsdb.Columns{"name": name, "protected": protected, "interfaces": ovsdb.NewRef(label + "_interface")}))
+	e.do(ovsdb.Insert("Interface", label+"_interface", columns), ovsdb.Insert("Port", label, row))
 	return ovsdb.NewRef(label)
 }
 
@@ -36,7 +40,7 @@ func (e *edit) detach(i attached) {
 }
 
 func (e *edit) protect(i attached) {
-	e.do(ovsdb.Update("Port", ovsdb.Columns{"protected": true}, ovsdb.Condition{"_uuid", "==", ovsdb.Ref(i.port.UUID())}))
+	e.do(ovsdb.Update("Port", protected, ovsdb.Is(i.port.UUID())))
 }
 
 func (e *edit) set(name string, columns ovsdb.Columns) {
@@ -48,7 +52,20 @@ func (s *survey) mend(e *edit, bfd BFD) error {
 	if err := s.mendBridges(e); err != nil || len(*e) > 0 {
 		return err
 	}
+	for name, a := range s.record.Ports {
+		// The operator's flows would forward a tenant's packets with no policy. In Cairn's bridge, with no seal, the port carries nothing.
+		if i, exists := s.interfaces[name]; exists && a.Role == Tenant && !a.Leaving && i.bridge != Bridge && i.bridge != name && len(i.port.Interfaces) == 1 {
+			s.takeOver(e, i, 0)
+		}
+	}
+	if len(*e) > 0 {
+		return nil
+	}
+	s.yieldNumbers()
 	s.mendPatches(e)
+	for name := range s.record.Ports {
+		s.mendTwin(e, name)
+	}
 	for name, i := range s.interfaces {
 		if i.bridge == Bridge && !i.port.Protected {
 			e.protect(i)
@@ -84,7 +101,7 @@ func (s *survey) mendBridges(e *edit) error {
 		switch {
 		case !exists:
 			label := "bridge" + strconv.Itoa(len(*e))
-			columns["name"], columns["ports"] = name, e.newPort(name, true, ovsdb.Columns{"type": "internal"})
+			columns["name"], columns["ports"] = name, e.newPort(name, protected, ovsdb.Columns{"type": "internal"})
 			e.do(ovsdb.Insert("Bridge", label, columns), ovsdb.Mutate("Open_vSwitch", "bridges", "insert", ovsdb.NewRef(label)))
 		case mute || b.DatapathType != model.DatapathType || b.FailMode != "secure" || b.OtherConfig[noInBand] != "true" || name == Bridge && len(b.Controller)+len(b.Mirrors) > 0:
 			e.do(ovsdb.Update("Bridge", columns, ovsdb.Named(name)))
@@ -103,11 +120,14 @@ func (s *survey) mendPatches(e *edit) {
 			if _, exists := s.bridges[end.bridge]; taken || !exists {
 				continue
 			}
-			columns := ovsdb.Columns{"external_ids": ovsdb.Pair(patchKey, "true"), "ofport_request": end.number}
+			columns := ovsdb.Columns{"external_ids": ovsdb.Pair(patchKey, "true")}
+			if end.bridge != s.record.Operator || !s.isTaken(end.bridge, end.number, "") {
+				columns["ofport_request"] = end.number
+			}
 			if end.peer != "" {
 				columns["type"], columns["options"] = "patch", ovsdb.Pair("peer", end.peer)
 			}
-			e.attach(end.bridge, e.newPort(end.name, end.bridge == Bridge, columns))
+			e.attach(end.bridge, e.newPort(end.name, end.columns, columns))
 		}
 	}
 	for name, i := range s.interfaces {

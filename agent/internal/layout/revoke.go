@@ -47,14 +47,33 @@ func (sw Switch) revoke(ctx context.Context, userspace bool, ports []openflow.Po
 	if len(ports) == 0 {
 		return nil
 	}
+	return sw.deleteFlows(ctx, userspace, uint8(pipeline.Admit), func(f openflow.Flow) bool {
+		n, named := f.Match.Number(openflow.InPort)
+		return named && slices.Contains(ports, openflow.PortNumber(n))
+	})
+}
+
+// retire deletes every flow that names a number which no port is to have again, and empties the cache. It passes over 0.
+func (sw Switch) retire(ctx context.Context, userspace bool, ports []openflow.PortNumber) error {
+	if len(ports) == 0 {
+		return sw.Daemon.Forget(ctx, userspace)
+	}
+	const allTables = 0xff
+	return sw.deleteFlows(ctx, userspace, allTables, func(f openflow.Flow) bool {
+		return slices.ContainsFunc(ports, func(n openflow.PortNumber) bool { return n != 0 && pipeline.NamesPort(f, n) })
+	})
+}
+
+// deleteFlows returns once no packet follows those that it has picked.
+func (sw Switch) deleteFlows(ctx context.Context, userspace bool, table uint8, picks func(openflow.Flow) bool) error {
 	conn, err := sw.Daemon.Connect(ctx, Bridge, func(openflow.Event) {}, func(c *openflow.Conn) error {
-		flows, err := c.List(uint8(pipeline.Admit), nil)
+		flows, err := c.List(table, nil)
 		if err != nil {
 			return err
 		}
 		var removals []openflow.Change
 		for _, f := range flows {
-			if n, named := f.Match.Number(openflow.InPort); named && slices.Contains(ports, openflow.PortNumber(n)) {
+			if picks(f) {
 				removals = append(removals, openflow.Change{Flow: f, Remove: true})
 			}
 		}

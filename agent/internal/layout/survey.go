@@ -18,9 +18,9 @@ const numberKey, patchKey = "cairn-number", "cairn-patch"
 // watched has the columns that a survey reads, by table.
 var watched = map[string][]string{
 	"Open_vSwitch": {"external_ids"},
-	"Bridge":       {"name", "ports", "datapath_type", "fail_mode", "other_config", "controller", "mirrors", "protocols"},
-	"Port":         {"interfaces", "protected"},
-	"Interface":    {"name", "type", "options", "external_ids", "ofport", "ofport_request", "error", "mtu", "mtu_request", "link_resets", "bfd"},
+	"Bridge":       {"name", "ports", "datapath_type", "fail_mode", "other_config", "controller", "mirrors", "protocols", "stp_enable", "rstp_enable"},
+	"Port":         {"interfaces", "protected", "tag", "trunks", "cvlans", "vlan_mode", "other_config", "mac"},
+	"Interface":    {"name", "type", "options", "external_ids", "ofport", "ofport_request", "error", "mtu", "mtu_request", "link_resets", "bfd", "link_state", "cfm_fault", "mac_in_use"},
 }
 
 // survey is the database at one moment.
@@ -70,7 +70,9 @@ func read(ctx context.Context, db ovsdb.Database) (*survey, error) {
 	return s, nil
 }
 
-func (s *survey) userspace() bool { return s.bridges[Bridge].DatapathType == "netdev" }
+const userspaceType = "netdev"
+
+func (s *survey) userspace() bool { return s.bridges[Bridge].DatapathType == userspaceType }
 
 func seal(n openflow.PortNumber) ovsdb.TextMap { return ovsdb.Pair(numberKey, n.String()) }
 
@@ -84,7 +86,11 @@ func (s *survey) sealed(name string) (attached, bool) {
 func (s *survey) layout() Layout {
 	l := Layout{Userspace: s.userspace(), Ports: map[string]Port{}, HandoverFiltered: s.record.HandoverFiltered, Appliance: s.record.Appliance}
 	l.LastZone, l.Operator, l.OperatorsPorts = s.record.LastZone, s.record.Operator, map[openflow.PortNumber]string{}
+	l.Bridges = make(map[string]string, len(s.interfaces))
 	for name, i := range s.interfaces {
+		if l.Bridges[name] = i.bridge; i.isCairnsPatch() {
+			l.Bridges[name] = name
+		}
 		if i.bridge == l.Operator && i.Ofport > 0 {
 			l.OperatorsPorts[openflow.FromShort(uint16(i.Ofport))] = name
 		}
@@ -114,6 +120,8 @@ type end struct {
 	bridge, name, peer string
 	// number stays when the port is made again, since flows name it by that.
 	number int
+	// columns are for its row of the table Port.
+	columns ovsdb.Columns
 }
 
 func (p patch) number() openflow.PortNumber { return openflow.PortNumber(p.near.number) }
@@ -121,7 +129,7 @@ func (p patch) number() openflow.PortNumber { return openflow.PortNumber(p.near.
 // patches returns those that the record calls for.
 func (s *survey) patches() []patch {
 	join := func(near string, n openflow.PortNumber, bridge, far string, farNumber int) patch {
-		return patch{end{Bridge, near, far, int(n)}, end{bridge, far, near, farNumber}}
+		return patch{end{Bridge, near, far, int(n), protected}, end{bridge, far, near, farNumber, nil}}
 	}
 	filter := func(cable [2]string, n openflow.PortNumber, bridge string) patch {
 		p := join(cable[0], n, bridge, cable[1], FilterPort)
@@ -137,7 +145,9 @@ func (s *survey) patches() []patch {
 	}
 	for name, a := range s.record.Ports {
 		if a.TwinNumber != 0 {
-			all = append(all, join("cairn-twin-"+a.TwinNumber.String(), a.TwinNumber, s.record.Operator, TwinName(name), cmp.Or(a.Was, int(a.TwinNumber))))
+			p := join("cairn-twin-"+a.TwinNumber.String(), a.TwinNumber, s.record.Operator, TwinName(name), cmp.Or(a.Was, int(a.TwinNumber)))
+			p.far.columns = s.interfaces[name].twinColumns(a.Protected)
+			all = append(all, p)
 		}
 	}
 	return all

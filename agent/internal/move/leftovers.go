@@ -45,6 +45,8 @@ type Leftovers struct {
 	hadIngress bool
 	// watched has the interfaces on which the old agent ran BFD.
 	watched []string
+	// numbers has those of the bridge's ports. A link that has left it has its twin's.
+	numbers map[string]openflow.PortNumber
 }
 
 // Find changes nothing.
@@ -63,6 +65,15 @@ func Find(ctx context.Context, sw layout.Switch, found *layout.Layout) (*Leftove
 	for key := range root {
 		if strings.HasPrefix(key, l.shutsStem()) {
 			l.shuts = append(l.shuts, key)
+		}
+	}
+	l.numbers = map[string]openflow.PortNumber{}
+	for n, name := range found.OperatorsPorts {
+		l.numbers[name] = n
+	}
+	for name := range found.Ports {
+		if n, twinned := l.numbers[layout.TwinName(name)]; twinned {
+			l.numbers[name] = n
 		}
 	}
 	names := slices.Collect(maps.Values(found.OperatorsPorts))
@@ -119,22 +130,24 @@ func drop(p netip.Prefix) openflow.Flow {
 	return openflow.Flow{Priority: uint16(ingressPriority + p.Bits()), Match: openflow.BoundFor(p)}
 }
 
+// dropAt returns the flow that drops an entrance's packets. If the bridge lacks its port, that is bound to none.
+func (l *Leftovers) dropAt(e entrance) (f openflow.Flow, bound bool) {
+	f = drop(e.prefix)
+	if n, present := l.numbers[e.port]; present {
+		f.Match, bound = append(f.Match, openflow.Exactly(openflow.InPort, n)), true
+	}
+	return f, bound
+}
+
 // Guard does what the old agent did first if the bridge had lost its flows, as at a reboot. It drops the packets of the services
 // that start here, which the operator's flows would forward with no policy.
 func (l *Leftovers) Guard(ctx context.Context) error {
 	if len(l.flows) > 0 {
 		return nil
 	}
-	numbers := map[string]openflow.PortNumber{}
-	for n, name := range l.layout.OperatorsPorts {
-		numbers[name] = n
-	}
 	var drops []openflow.Change
 	for e := range l.entrances() {
-		f := drop(e.prefix)
-		if n, present := numbers[e.port]; present {
-			f.Match = append(f.Match, openflow.Exactly(openflow.InPort, n))
-		}
+		f, _ := l.dropAt(e)
 		f.Cookie = oldCookie
 		drops = append(drops, openflow.Change{Flow: f})
 	}
@@ -151,8 +164,8 @@ func (l *Leftovers) write(ctx context.Context, changes []openflow.Change, groups
 	return l.sw.Daemon.Forget(ctx, l.layout.Userspace)
 }
 
-// Remove deletes them all, and drops the packets for some prefixes in their place. The database comes last, so a failure leaves a trace.
-func (l *Leftovers) Remove(ctx context.Context, holds []netip.Prefix) error {
+// Remove deletes them all, and adds some flows in their place. The database comes last, so a failure leaves a trace.
+func (l *Leftovers) Remove(ctx context.Context, drops []openflow.Flow) error {
 	var changes []openflow.Change
 	for _, f := range l.flows {
 		changes = append(changes, openflow.Change{Flow: f, Remove: true})
@@ -160,8 +173,8 @@ func (l *Leftovers) Remove(ctx context.Context, holds []netip.Prefix) error {
 	if l.trapped {
 		changes = append(changes, openflow.Change{Flow: wire.Trap, Remove: true})
 	}
-	for _, p := range holds {
-		changes = append(changes, openflow.Change{Flow: drop(p)})
+	for _, f := range drops {
+		changes = append(changes, openflow.Change{Flow: f})
 	}
 	groups := []openflow.Group{openflow.NoGroup(lastGroup)}
 	for n := range l.layout.OperatorsPorts {

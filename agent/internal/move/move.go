@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/agent/internal/shield"
 	"github.com/cairn-sdn/cairn/internal/setup/movefile"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
@@ -65,6 +66,9 @@ type Move struct {
 	Done bool
 
 	old *Leftovers
+	// absent has the ports to adopt that lack their devices, and barred the entrances at links, which get a flow that drops.
+	absent map[string]bool
+	barred []entrance
 }
 
 // Stranded is a service, and what it waits for.
@@ -78,11 +82,12 @@ type Need string
 
 // The needs.
 const (
-	NeedsHandover Need = "a flow in your bridge that sends its packets to " + layout.FarHandover
-	NeedsDelivery Need = "a flow in your bridge that takes its packets from " + layout.FarHandover
-	NeedsPort     Need = "its port, which your bridge lacks"
-	NeedsFilter   Need = "the ingress filter, in the bridge " + layout.IngressBridge
-	NeedsWaypoint Need = "the filter in the bridge " + layout.WaypointBridge + ", or another waypoint"
+	NeedsHandover  Need = "a flow in your bridge that sends its packets to " + layout.FarHandover
+	NeedsDelivery  Need = "a flow in your bridge that takes its packets from " + layout.FarHandover
+	NeedsPort      Need = "its port, which your bridge lacks"
+	NeedsOtherPort Need = "another port, since its own is a link's, the appliance's or a bridge's"
+	NeedsFilter    Need = "the ingress filter, in the bridge " + layout.IngressBridge
+	NeedsWaypoint  Need = "the filter in the bridge " + layout.WaypointBridge + ", or another waypoint"
 )
 
 // Prepare is the dry run. It changes nothing.
@@ -100,7 +105,7 @@ func Prepare(ctx context.Context, sw Switch) (*Move, error) {
 	}
 	m := &Move{
 		Operator: found.Operator, Ports: map[string]layout.Use{}, Screens: old.hadIngress, Filters: len(sw.File.Inspected) > 0,
-		OldFlows: len(old.flows), Done: !old.Carried() && len(found.Ports) > 0, old: old,
+		OldFlows: len(old.flows), Done: !old.Carried() && len(found.Ports) > 0, old: old, absent: map[string]bool{},
 	}
 	for _, f := range old.operators {
 		m.Screens, m.Filters = m.Screens || f.Table == filterTable, m.Filters || f.Goto == passTable && f.Table < filterTable
@@ -108,7 +113,11 @@ func Prepare(ctx context.Context, sw Switch) (*Move, error) {
 	if m.Done {
 		m.Screens = found.HandoverFiltered
 	}
-	if err := m.choose(sw, found); err != nil {
+	devices, err := sw.Devices(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.choose(sw, found, devices); err != nil {
 		return nil, err
 	}
 	if old.Carried() && slices.ContainsFunc(old.operators, forwards) {
@@ -142,18 +151,20 @@ func refuseOutdated(sw Switch, old *Leftovers) error {
 }
 
 // choose finds the ports to adopt, and what the services then need.
-func (m *Move) choose(sw Switch, found *layout.Layout) (err error) {
-	present := map[string]bool{}
-	for _, name := range slices.AppendSeq(slices.Collect(maps.Values(found.OperatorsPorts)), maps.Keys(found.Ports)) {
-		present[name] = true
+func (m *Move) choose(sw Switch, found *layout.Layout, devices shield.Devices) (err error) {
+	working := map[string]bool{}
+	for _, name := range found.OperatorsPorts {
+		working[name] = true
 	}
 	adopt := func(name string, use layout.Use) bool {
+		_, adopted := found.Ports[name]
+		present := adopted || found.Bridges[name] == found.Operator
 		if was, twice := m.Ports[name]; twice && was.Role != use.Role {
 			err = errors.Join(err, fmt.Errorf("the port %s cannot have both the roles %s and %s", name, was.Role, use.Role))
-		} else if present[name] {
-			m.Ports[name] = use
+		} else if present {
+			m.Ports[name], m.absent[name] = use, !working[name]
 		}
-		return present[name]
+		return present
 	}
 	for _, name := range sw.File.Links {
 		if !adopt(name, layout.Use{Role: layout.Link, Twin: true}) {
@@ -166,23 +177,43 @@ func (m *Move) choose(sw Switch, found *layout.Layout) (err error) {
 			return fmt.Errorf("to_appliance and from_appliance must name two ports of %s, and are %q and %q", m.Operator, sw.Appliance.ToAppliance, sw.Appliance.FromAppliance)
 		}
 	}
-	end := func(s movefile.Service, withNone Need) {
-		if s.Port == "" {
-			m.Stranded = append(m.Stranded, Stranded{s, withNone})
-		} else if !adopt(s.Port, layout.Use{Role: layout.Tenant, Filtered: m.Screens}) {
-			m.Stranded = append(m.Stranded, Stranded{s, NeedsPort})
+	// end returns what a service needs for its port. Guarded says that the old agent kept its packets there from the operator's flows.
+	end := func(port string, withNone Need, guarded bool) Need {
+		use := layout.Use{Role: layout.Tenant, Filtered: m.Screens}
+		_, isAppliances := uses[port]
+		_, hasDevice := devices.Named(port)
+		switch {
+		case port == "":
+			return withNone
+		case isAppliances || slices.Contains(sw.File.Links, port) || found.Bridges[port] == port:
+			return NeedsOtherPort
+		case adopt(port, use):
+			return ""
+		case guarded && !hasDevice && found.Bridges[port] == "": // It is adopted before it comes, as with its machine.
+			m.Ports[port], m.absent[port] = use, true
+		}
+		return NeedsPort
+	}
+	strand := func(s movefile.Service, needs Need) {
+		if needs != "" {
+			m.Stranded = append(m.Stranded, Stranded{s, needs})
 		}
 	}
+	entrances := m.old.entrances()
 	for _, s := range sw.File.Ingress {
-		if end(s, NeedsHandover); s.Port == "" && !m.Done {
+		at := entrance{s.Prefix, s.Port}
+		needs := end(s.Port, NeedsHandover, entrances[at])
+		if strand(s, needs); s.Port == "" && !m.Done {
 			m.Holds = append(m.Holds, s.Prefix)
+		} else if needs == NeedsOtherPort && entrances[at] {
+			m.barred = append(m.barred, at)
 		}
 		if m.Screens {
 			m.Stranded = append(m.Stranded, Stranded{s, NeedsFilter})
 		}
 	}
 	for _, s := range sw.File.Egress {
-		end(s, NeedsDelivery)
+		strand(s, end(s.Port, NeedsDelivery, false))
 	}
 	for _, s := range sw.File.Inspected {
 		m.Stranded = append(m.Stranded, Stranded{s, NeedsWaypoint})
@@ -206,11 +237,20 @@ func (m *Move) weighOwnTraffic(found *layout.Layout) {
 		n, bound := f.Match.Number(openflow.InPort)
 		name, present := found.OperatorsPorts[openflow.PortNumber(n)]
 		use, leaves := m.Ports[name]
-		stays := !bound || present && (!leaves || use.Twin)
+		// The operator may take a VLAN of a tenant's port back, by a twin that has the port's number and no filter.
+		stays := !bound || present && (!leaves || use.Twin || use.Role == layout.Tenant && m.forwardsFrom(n))
 		if f.Table == filterTable && stays && (f.Goto != passTable || len(f.Actions)+len(f.Others) > 0) {
 			m.Exposed++
 		}
 	}
+}
+
+// forwardsFrom reports whether one of the operator's flows may forward what comes in by a port.
+func (m *Move) forwardsFrom(port uint64) bool {
+	return slices.ContainsFunc(m.old.operators, func(f openflow.Flow) bool {
+		n, bound := f.Match.Number(openflow.InPort)
+		return forwards(f) && (!bound || n == port)
+	})
 }
 
 // RefuseUnmoved fails until a move has begun. A port that is adopted sooner loses its services, and the move would leave it unfiltered.
@@ -237,13 +277,22 @@ func (m *Move) HandOver(p netip.Prefix) string {
 // Apply makes the move. The ports go first and at once, so the old flows guard them for as long as they are in the operator's bridge.
 func (m *Move) Apply(ctx context.Context) error {
 	sw := m.old.sw
+	var drops []openflow.Flow
+	for _, p := range m.Holds {
+		drops = append(drops, drop(p))
+	}
+	for _, e := range m.barred {
+		if f, bound := m.old.dropAt(e); bound {
+			drops = append(drops, f)
+		}
+	}
 	if m.Screens {
 		if err := sw.FilterHandover(ctx, true); err != nil {
 			return err
 		}
 	}
-	if err := sw.AdoptAll(ctx, m.Ports); err != nil {
+	if err := sw.AdoptAwaiting(ctx, m.Ports, m.absent); err != nil {
 		return err
 	}
-	return m.old.Remove(ctx, m.Holds)
+	return m.old.Remove(ctx, drops)
 }

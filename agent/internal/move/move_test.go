@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/agent/internal/move"
+	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/internal/setup/movefile"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
@@ -76,5 +77,44 @@ func TestADryRunChangesNothingAndSaysWhatTheMoveThenDoes(t *testing.T) {
 		if left := strings.Fields(strings.ReplaceAll(flows(), `"`, "")); !slices.Equal(left, strings.Fields("priority=60008,ip,nw_dst=10.0.0.0/8 actions=drop priority=1,in_port=own actions=output:east-twin")) {
 			t.Errorf("the operator's bridge has %q", left)
 		}
+	}
+}
+
+func TestAMoveLeavesNoServicesPacketsToTheOperatorsFlows(t *testing.T) {
+	testbed.Require(t)
+	ctx, log := t.Context(), must.Get(os.Create(filepath.Join(t.TempDir(), "log")))
+	b := must.Get(testbed.NewBridge(ctx, log))
+	defer func() { must.Pass(t, errors.Join(b.Close(), log.Close())) }()
+	for _, name := range []string{"east", "red"} {
+		must.Pass(t, cmp.Or(testbed.Wire(ctx, b.Space, name, b.Space, name+"-far"), b.Plug(ctx, name)))
+	}
+	must.Pass(t, b.Configure(ctx, "add-port br0 stopped"))
+	prefix := netip.MustParsePrefix("10.0.0.0/8")
+	sw := move.Switch{Switch: layout.At(b.Folder(), "br0"), File: movefile.File{
+		Links:  []string{"east"},
+		Egress: []movefile.Service{{Name: "slip", Prefix: prefix, Port: "br0"}},
+	}}
+	for _, port := range []string{"red", "stopped", "gone", "east"} {
+		sw.File.Ingress = append(sw.File.Ingress, movefile.Service{Name: port, Prefix: prefix, Port: port})
+		must.Get(sw.Database.Transact(ctx, ovsdb.Mutate("Open_vSwitch", "external_ids", "insert", ovsdb.Pair(`cairn-shuts-br0/10.0.0.0/8 1 "`+port+`"`, ""))))
+	}
+	must.Pass(t, cmp.Or(b.AddFlow(ctx, "in_port=red,dl_vlan=99,actions=local"), b.AddFlow(ctx, "table=250,in_port=red,dl_vlan=99,actions=drop")))
+
+	m := must.Get(move.Prepare(ctx, sw))
+	var stranded []string
+	for _, s := range m.Stranded {
+		if s.Needs != move.NeedsFilter {
+			stranded = append(stranded, s.Service.Name)
+		}
+	}
+	if m.Exposed != 1 || !slices.Equal(stranded, []string{"gone", "east", "slip"}) {
+		t.Errorf("%d flows are said to guard the operator's traffic, and %v to be stranded", m.Exposed, stranded)
+	}
+	must.Pass(t, m.Apply(ctx))
+	if bridges := must.Get(sw.Layout(ctx)).Bridges; bridges["stopped"] != layout.Bridge || bridges["gone"] != layout.Bridge {
+		t.Errorf("the ports are in %v", bridges)
+	}
+	if flows := must.Get(b.Output(ctx, "ovs-ofctl --names dump-flows br0 in_port=east-twin")); !strings.Contains(flows, "nw_dst=10.0.0.0/8 actions=drop") {
+		t.Errorf("the service that starts at a link has %q", flows)
 	}
 }

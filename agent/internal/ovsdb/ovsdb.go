@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -50,9 +52,23 @@ type (
 		Controller    UUIDs
 		Ports         UUIDs
 		Interfaces    UUIDs
-		OtherConfig   TextMap `json:"other_config"`
-		ExternalIDs   TextMap `json:"external_ids"`
+		OtherConfig   TextMap      `json:"other_config"`
+		ExternalIDs   TextMap      `json:"external_ids"`
+		LinkState     OptionalText `json:"link_state"`
+		CFMFault      OptionalBool `json:"cfm_fault"`
+		MAC           OptionalText
+		MACInUse      OptionalText `json:"mac_in_use"`
+		STP           bool         `json:"stp_enable"`
+		RSTP          bool         `json:"rstp_enable"`
+		SelectSrcPort UUIDs        `json:"select_src_port"`
+		SelectDstPort UUIDs        `json:"select_dst_port"`
+		OutputPort    UUIDs        `json:"output_port"`
+		// These are only copied.
+		Tag, Trunks, CVLANs json.RawMessage
+		VLANMode            json.RawMessage `json:"vlan_mode"`
 	}
+	// Whole is a row with all its columns, whichever they are.
+	Whole map[string]json.RawMessage
 	// UUIDs is a column that names rows.
 	UUIDs []string
 	// Texts is a column that has a set of them.
@@ -63,6 +79,8 @@ type (
 	Optional int
 	// OptionalText is the same for a text.
 	OptionalText string
+	// OptionalBool is the same for a truth value.
+	OptionalBool bool
 )
 
 // UUID returns the row's own.
@@ -126,6 +144,19 @@ func (o *Optional) UnmarshalJSON(b []byte) error { return unmarshalOptional(b, (
 // UnmarshalJSON reads a text or none.
 func (o *OptionalText) UnmarshalJSON(b []byte) error { return unmarshalOptional(b, (*string)(o)) }
 
+// UnmarshalJSON reads a truth value or none.
+func (o *OptionalBool) UnmarshalJSON(b []byte) error { return unmarshalOptional(b, (*bool)(o)) }
+
+// Is reports whether a key has a truth value, as Open vSwitch reads it.
+func (m TextMap) Is(key string, value bool) bool {
+	return strings.EqualFold(m[key], strconv.FormatBool(value))
+}
+
+// IsUnset reports whether a column was not read, or has the value that a new row's has.
+func IsUnset(value json.RawMessage) bool {
+	return slices.Contains([]string{"", `["set",[]]`, `["map",[]]`, "0", "false", `""`}, string(value))
+}
+
 func unmarshalOptional(b []byte, value any) error {
 	if b[0] == '[' { // Only the empty set is written so.
 		return nil
@@ -146,6 +177,15 @@ func (o Operation) With(columns ...string) Operation {
 
 // Transact carries out all the operations or none, and returns the rows that each selected.
 func (d Database) Transact(ctx context.Context, operations ...Operation) ([][]Row, error) {
+	return transact[Row](ctx, d, operations)
+}
+
+// ReadWhole is Transact for a caller that must see every column.
+func (d Database) ReadWhole(ctx context.Context, operations ...Operation) ([][]Whole, error) {
+	return transact[Whole](ctx, d, operations)
+}
+
+func transact[R any](ctx context.Context, d Database, operations []Operation) ([][]R, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	conn, err := new(net.Dialer).DialContext(ctx, "unix", string(d))
@@ -165,14 +205,14 @@ func (d Database) Transact(ctx context.Context, operations ...Operation) ([][]Ro
 	var answer struct {
 		Error  any
 		Result []struct {
-			Rows           []Row
+			Rows           []R
 			Error, Details string
 		}
 	}
 	if err := json.NewDecoder(conn).Decode(&answer); err != nil {
 		return nil, err
 	}
-	var selected [][]Row
+	var selected [][]R
 	for _, r := range answer.Result {
 		if r.Error == "timed out" {
 			return nil, ErrChanged

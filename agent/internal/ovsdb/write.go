@@ -15,6 +15,9 @@ func Set(members ...any) any { return [2]any{"set", append([]any{}, members...)}
 // Named picks the row with a name.
 func Named(name string) Condition { return Condition{"name", "==", name} }
 
+// Is picks the row with a UUID.
+func Is(uuid string) Condition { return Condition{"_uuid", "==", Ref(uuid)} }
+
 // Insert makes a row. Its label is of letters, digits and underscores.
 func Insert(table, label string, row Columns) Operation {
 	return Operation{"op": "insert", "table": table, "uuid-name": label, "row": row}

@@ -32,6 +32,19 @@ func Dial(ctx context.Context, path string, handle func(openflow.Event), first f
 	return conn, nil
 }
 
+// Muffled returns what [openflow.ReadMuffled] does of a bridge.
+func (d Daemon) Muffled(ctx context.Context, bridge string) ([]openflow.PortNumber, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "unix", filepath.Join(string(d), bridge+".mgmt"))
+	if err != nil {
+		return nil, err
+	}
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	return openflow.ReadMuffled(socket)
+}
+
 // Monitor follows a bridge's flows, as [openflow.NewMonitor] does.
 func (d Daemon) Monitor(ctx context.Context, bridge string, handle func(openflow.Change)) (*openflow.Monitor, error) {
 	return openflow.NewMonitor(ctx, func(handle func(openflow.Event)) (*openflow.Conn, error) {

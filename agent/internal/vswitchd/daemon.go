@@ -31,12 +31,12 @@ func (d Daemon) Answers(ctx context.Context) error { return d.run(ctx, command{"
 
 func (d Daemon) pattern() string { return filepath.Join(string(d), controlSockets) }
 
-// dial passes over the sockets that daemons which crashed have left.
-func (d Daemon) dial(ctx context.Context) (net.Conn, error) {
+// Dial connects to the control socket. It passes over those that daemons which crashed have left.
+func (d Daemon) Dial(ctx context.Context) (*net.UnixConn, error) {
 	names, _ := fs.Glob(os.DirFS(string(d)), controlSockets) // Only a bad pattern is an error.
 	failures := []error{fmt.Errorf("no control socket of ovs-vswitchd answers; it, or a link to it, must be at %s", d.pattern())}
 	for _, name := range names {
-		conn, err := new(net.Dialer).DialContext(ctx, "unix", filepath.Join(string(d), name))
+		conn, err := new(net.Dialer).DialUnix(ctx, "unix", nil, &net.UnixAddr{Name: filepath.Join(string(d), name), Net: "unix"})
 		if err == nil {
 			return conn, nil
 		}
@@ -49,7 +49,7 @@ func (d Daemon) dial(ctx context.Context) (net.Conn, error) {
 func (d Daemon) run(ctx context.Context, commands ...command) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	conn, err := d.dial(ctx)
+	conn, err := d.Dial(ctx)
 	if err != nil {
 		return err
 	}

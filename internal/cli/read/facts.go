@@ -222,7 +222,7 @@ func (a app) links() *cobra.Command {
 		r.Links = messages(slices.DeleteFunc(network.Links, func(l *client.Link) bool { return l.Usable && !l.Unvouched && l.UnsteadyUntil == nil && !*all }))
 		for _, sw := range network.Switches {
 			for _, fault := range conditions[sw.Name].Faults {
-				if fault.Kind == "foreign_flows" || fault.Kind == "table_full" {
+				if fault.Kind == "foreign_flows" || fault.Kind == "table_full" || fault.Kind == "host_open" {
 					r.Faults = append(r.Faults, obstacle{sw.Name, fault})
 				}
 			}

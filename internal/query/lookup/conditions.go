@@ -46,7 +46,7 @@ func decodeCondition(e merkle.Entry) (_ ident.Switch, _ segment.Condition, ok bo
 var FaultNames = map[segment.ConditionKind]string{
 	segment.GateShut: "gate_shut", segment.NoRoom: "no_room", segment.PortMissing: "port_missing", segment.PortDark: "port_dark",
 	segment.ApplianceCutOff: "appliance_cut_off", segment.FilterLost: "filter_lost", segment.ForeignFlows: "foreign_flows", segment.TableFull: "table_full",
-	segment.NoAgent: "no_agent",
+	segment.NoAgent: "no_agent", segment.HostOpen: "host_open",
 }
 
 // DescribeCondition returns the name of its kind, and what it means.
@@ -54,6 +54,7 @@ func DescribeCondition(c segment.Condition) (kind, meaning string) {
 	meaning = map[segment.ConditionKind]string{
 		segment.Forwards:     "the switch takes services",
 		segment.ForeignFlows: "another program has lately written flows in the bridge cairn, which the agent has undone: stop that program",
+		segment.HostOpen:     "frames from the port " + c.Port + " may reach the switch's own Linux: give its agent nftables and CAP_NET_ADMIN",
 	}[c.Kind]
 	return cmp.Or(FaultNames[c.Kind], "forwards"), cmp.Or(meaning, fabric.ReasonOf(c).String())
 }

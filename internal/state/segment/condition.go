@@ -34,6 +34,8 @@ const (
 	TableFull
 	// NoAgent says that the far switch's agent is silent, while that switch still forwards over the port's link. The link will be reported down.
 	NoAgent
+	// HostOpen says that the agent cannot keep the switch's own Linux off an adopted port, so its frames may reach that. It stops no service.
+	HostOpen
 
-	lastConditionKind = NoAgent
+	lastConditionKind = HostOpen
 )

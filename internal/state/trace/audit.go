@@ -75,6 +75,9 @@ func auditSwitch(judge *Judge, n *Snapshot, places []*locality, id ident.Switch)
 	if n.Switch(a.plan.Switch(id).Name).IsUnseen() {
 		a.Unfollowed++
 	}
+	for _, port := range slices.Sorted(slices.Values(n.Switch(a.plan.Switch(id).Name).open)) {
+		a.findAtPort(id, port, Leak, ToHost)
+	}
 	a.checkNeighbours(id)
 	a.checkProtections(id)
 	return a
@@ -90,9 +93,14 @@ func (a *auditor) checkNeighbours(id ident.Switch) {
 		fault = Bypass
 	}
 	for _, port := range a.fabric().WrongGates(id) {
-		at := End{a.plan.Switch(id).Name, port}
-		a.findings = append(a.findings, Finding{Fault: fault, Packet: Packet{End: at}, Way: Way{Steps: []Step{{End: at, Bridge: foreign.Cairns, entered: true}}, Fate: Admitted}})
+		a.findAtPort(id, port, fault, Admitted)
 	}
+}
+
+// findAtPort notes a fault that any packet at a port of Cairn's bridge may meet.
+func (a *auditor) findAtPort(id ident.Switch, port string, fault Fault, fate Fate) {
+	at := End{a.plan.Switch(id).Name, port}
+	a.findings = append(a.findings, Finding{Fault: fault, Packet: Packet{End: at}, Way: Way{Steps: []Step{{End: at, Bridge: foreign.Cairns, entered: true}}, Fate: fate}})
 }
 
 // auditor follows the packets of one switch.

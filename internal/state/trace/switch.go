@@ -38,6 +38,8 @@ type Switch struct {
 
 	entries    []segment.Entry
 	conditions map[segment.Condition]bool
+	// open has the adopted ports that the switch's own Linux is not kept off.
+	open []string
 	// cutOff says that the appliance is.
 	cutOff bool
 	// claims has those on each circuit, as flows with their lengths for priorities.
@@ -132,6 +134,8 @@ func (sw *Switch) addItem(e segment.Entry) {
 		switch item.Kind {
 		case segment.ApplianceCutOff:
 			sw.cutOff = true
+		case segment.HostOpen:
+			sw.open = append(sw.open, item.Port)
 		case segment.ForeignFlows:
 			sw.Hidden = append(sw.Hidden, "another program has lately written flows in Cairn's bridge")
 		case segment.TableFull:

@@ -83,6 +83,8 @@ const (
 	LinkShut      Fate = "sent to a link that lets no service in"
 	// Admitted packets are a neighbour's that the plan does not trust. It may have seen the header of any leg that came its way.
 	Admitted Fate = "let in from a revoked or unplanned neighbour"
+	// ToHost packets came by an adopted port that the switch's own Linux is not kept off. That may answer them, or route them anywhere.
+	ToHost Fate = "may reach the switch's own Linux"
 	// PortDown and NotTaken packets are lost to a port's carrier or settings.
 	PortDown Fate = "sent to a port that does not pass it"
 	NotTaken Fate = "not taken by its in-port"

@@ -34,7 +34,7 @@ build() (
 		/busybox mount -t 9p -o trans=virtio,version=9p2000.L,msize=512000,ro,cache=loose usr /usr
 		/busybox mount -t 9p -o trans=virtio,version=9p2000.L,msize=512000,cache=mmap folder "$folder"
 		export PATH=/usr/sbin:/usr/bin HOME=/tmp CAIRN_DATAPATH=system
-		/usr/sbin/modprobe -a -d "$kernel" openvswitch veth mpls_gso tun bridge nf_tables nft_meta_bridge sch_ingress cls_bpf
+		/usr/sbin/modprobe -a -d "$kernel" openvswitch veth mpls_gso tun bridge nf_tables nft_meta_bridge 8021q bonding macvlan vxlan sch_ingress cls_bpf
 		ip link set lo up
 		cd "$folder"
 		bash "$kernel/command"
