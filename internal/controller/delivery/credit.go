@@ -157,7 +157,7 @@ func (s *shard) grant() {
 		for line := &s.credit.lines[c]; len(*line) > 0 && s.hasRoom(c); {
 			a := (*line)[0]
 			*line, a.inLine[c] = (*line)[1:], false
-			if a.wants == 0 || classOf(a.wants) != c || s.now.Sub(a.askedAt) > keptFor*s.promise() {
+			if a.wants == 0 || classOf(a.wants) != c || s.lapsed(a.askedAt) {
 				continue
 			}
 			a.granted, a.grantClass, a.grantedAt, a.wants = min(a.wants+a.wants/64+reportOverhead, maxGrant), c, s.now, 0

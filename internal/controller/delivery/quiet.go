@@ -41,6 +41,13 @@ type quietness struct {
 
 func (s *shard) isQuiet(a *account) bool { return a.quietUntil.After(s.now) }
 
+// lapsed reports whether a switch has gone without a word for so long that it is owed nothing. An outage does not count:
+// the switch may be asked for quiet again and again, and repeats nothing meanwhile.
+func (s *shard) lapsed(heardAt time.Time) bool {
+	kept := keptFor * s.promise()
+	return !s.inOutage() && s.now.Sub(s.progress.resumedAt) > kept && s.now.Sub(heardAt) > kept
+}
+
 // retryAfter returns for how long a switch should leave this controller alone. A lost receipt then costs more, so it is 0
 // unless there is a standing queue or a crowd in line, or the promise is broken already.
 func (s *shard) retryAfter() (wait time.Duration) {

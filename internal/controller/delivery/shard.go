@@ -156,7 +156,7 @@ func (s *shard) sweep() {
 	}
 	s.swept = s.now
 	s.busy = slices.DeleteFunc(s.busy, func(a *account) bool {
-		a.awaited = slices.DeleteFunc(a.awaited, func(r awaited) bool { return s.now.Sub(r.sentAt) > keptFor*s.promise() })
+		a.awaited = slices.DeleteFunc(a.awaited, func(r awaited) bool { return s.lapsed(r.sentAt) })
 		if a.granted > 0 && s.now.Sub(a.grantedAt) > 2*s.promise() {
 			if a.granted = 0; s.isQuiet(a) { // The grant may be lost.
 				s.newReply(a, a.askedBy)
