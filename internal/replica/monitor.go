@@ -58,20 +58,21 @@ func (m *monitor) deadline() time.Duration { return m.judge.Deadline(m.least) }
 func (m *monitor) beginTerm() {
 	m.least, m.plain = max(m.least, m.limits.Deadline), max(m.plain, m.limits.Deadline)
 	m.began, m.complained, m.fallen, m.shunned, m.changed, m.dates = m.awake, false, false, 0, 0, blocktime.Monitor{}
-	if !m.quorumVotes() { // No leader could have saved the term that ends.
+	h := m.hearing()
+	if !m.quorumVotes(func(p *peer) bool { return !h.Deaf(&p.Contact) }) { // No leader could have saved the term that ends.
 		m.judge.Skip()
 	}
 	m.judge.Begin(m.awake, m.least, m.core.Leader() != 0)
 }
 
-// quorumVotes reports whether a quorum has lately said that it votes. Those that do not vote can still end a term.
-func (m *monitor) quorumVotes() bool {
-	voters, h := 0, m.hearing()
+// quorumVotes reports whether a quorum has said that it votes, of the peers that still answer. Those that do not vote can still end a term.
+func (m *monitor) quorumVotes(answers func(*peer) bool) bool {
+	voters := 0
 	if m.core.Voting() {
 		voters++
 	}
 	for _, id := range m.core.Others() {
-		if p := m.peers.of(id); p.voting && !h.Deaf(&p.Contact) {
+		if p := m.peers.of(id); p.voting && answers(p) {
 			voters++
 		}
 	}

@@ -138,3 +138,7 @@ func (h laneHost) Stamp() *pb.Stamp { return h.stamp() }
 func (h laneHost) Convicted(m ident.Member) bool { return h.convicted(m) }
 
 func (h laneHost) Behind() bool { return h.order.lags(h.awake, h.limits.Deadline) }
+
+func (h laneHost) Quorate() bool {
+	return h.monitor.quorumVotes(func(p *peer) bool { return h.awake-p.Replied <= h.limits.Promise })
+}

@@ -51,3 +51,29 @@ func TestTheBacklogOfAnOutageIsSavedWithinThePromise(t *testing.T) {
 	s.converge(10 * time.Second)
 	known.Bug(t, "backlog-after-outage", "the last change's wait for five connected controllers, beyond the promise", s.Now()-back-promise, time.Second)
 }
+
+func TestALeaderPilesUpNoBlocksWhileItHasNoQuorum(t *testing.T) {
+	t.Parallel()
+	for name, outage := range map[string]func(s scene, three []*Node){
+		"three are dead": func(s scene, three []*Node) {
+			each(three, (*Node).Kill)
+			s.run(20 * time.Second)
+			three[0].Start()
+		},
+		"one of them runs, and waits to be vouched for": func(s scene, three []*Node) {
+			each(three, (*Node).CutPower)
+			three[0].Start()
+			s.run(20 * time.Second)
+			three[0].Vouch()
+		},
+	} {
+		s := stage(t, Config{Seed: 1}).boot()
+		before := s.Oracle.Top.Header.Height
+		outage(s, where(s.Nodes, func(n *Node) bool { return n != s.Leader() })[3:])
+		s.await("five are fresh", 10*time.Second, func() bool { return len(where(s.Nodes, (*Node).Fresh)) == 5 })
+		s.save(10 * time.Second)
+		if blocks := s.Oracle.Top.Header.Height - before; blocks > 40 {
+			t.Errorf("%s: the first reports after the outage came after %d blocks", name, blocks)
+		}
+	}
+}

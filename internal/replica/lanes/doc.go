@@ -15,8 +15,8 @@
 //     have acked, so five acks anywhere become five everywhere within two hops. A batch with five acks is
 //     due, and at least one honest controller holds it.
 //  3. Cuts. The leader signs cuts, each naming the next due batches, up to one block's length. After a
-//     heartbeat without any, it signs an empty one. A short cut may also name batches that are not due yet,
-//     if the leader encloses them, which saves a hop.
+//     heartbeat without any, it signs an empty one, unless the last still waits for a quorum to return. A short cut may
+//     also name batches that are not due yet, if the leader encloses them, which saves a hop.
 //  4. Admission. A voter admits the next cut once its batches are due or enclosed, its time is acceptable and a token
 //     pays for it. It then forwards the cut to everyone, which is its ack. Three acks, or a certificate, admit a cut and its
 //     ancestors regardless, so local tests cannot split the voters. Five acks confirm it: every honest

@@ -45,7 +45,7 @@ func (t *Term[P]) Resign() { t.lead.resigned = true }
 // propose is the leader's whole duty: name what is due within an interval, or at once if it fills a block.
 func (t *Term[P]) propose() {
 	for l := &t.lead; l.last != nil && !l.resigned && l.last.Wire.Height < max(t.cuts.certified, t.cuts.opening.height())+t.limits.horizon; {
-		idle := t.reached(l.at + t.limits.Pulse)
+		idle := t.reached(l.at+t.limits.Pulse) && !t.awaitsQuorum()
 		timely := l.ripe > 0 && t.reached(t.nextCut())
 		if !idle && !timely && l.ripe <= BlockLength {
 			return
@@ -64,6 +64,12 @@ func (t *Term[P]) propose() {
 			l.ripe = BlockLength + 1
 		}
 	}
+}
+
+// awaitsQuorum reports whether the last cut has no certificate, and too few vote to make one. Each empty cut
+// after it would be one more block for the quorum to certify on its return, ahead of any report.
+func (t *Term[P]) awaitsQuorum() bool {
+	return t.lead.last.Wire.Height > t.cuts.certified && !t.config.Host.Quorate()
 }
 
 // draft is a cut in the making.

@@ -35,6 +35,8 @@ type Host[P any] interface {
 	Convicted(ident.Member) bool
 	// Behind reports whether the controller has been slow to apply what is certified.
 	Behind() bool
+	// Quorate reports whether a quorum has lately said that it votes.
+	Quorate() bool
 }
 
 // Config says which term of which cluster it is.

@@ -76,6 +76,7 @@ func (v *voter) Date(parent int64) int64       { return parent + 1 }
 func (v *voter) Stamp() *pb.Stamp              { return &pb.Stamp{} }
 func (v *voter) Convicted(m ident.Member) bool { return m == v.convicted }
 func (v *voter) Behind() bool                  { return v.behind }
+func (v *voter) Quorate() bool                 { return true }
 
 func (v *voter) flush() {
 	v.last = v.Flush(v.time, true)
