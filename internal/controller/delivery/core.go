@@ -96,7 +96,6 @@ func New(config Config) *Core {
 	for i := range c.shards {
 		s := &c.shards[i]
 		s.core, s.index, s.mu, s.decisions = c, i, latch.New(), map[ident.Switch]*decision{}
-		s.standby.awayAt = map[ident.Member]time.Time{}
 	}
 	c.polls.carriers, c.polls.servedAt = map[ident.Switch]elapsed.Allowance{}, map[ident.Switch]time.Time{}
 	return c

@@ -124,7 +124,7 @@ func (s *shard) takeLate(failed bool) {
 	}
 	s.late = slices.DeleteFunc(s.late, func(a lateAccount) bool {
 		switch {
-		case failed && s.orphaned(a.leftTo, a.cameAt):
+		case failed && s.ableAmong(a.leftTo) == 0:
 			s.carryOwed(a.account, express)
 		case s.mayCopy(a.since, horizon) && s.mayCopy(a.cameAt, horizon):
 			s.carryOwed(a.account, spare)

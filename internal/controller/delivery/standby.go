@@ -31,8 +31,6 @@ type standby struct {
 	retried int
 	// unable is the list that they were last compared with.
 	unable []ident.Member
-	// awayAt is when each member was last unable during an outage.
-	awayAt map[ident.Member]time.Time
 	// lagging lists the carriers whose last report to be looked at was in no lane. More than may lie are only slow, as they last were at slowAt.
 	lagging []uint32
 	slowAt  time.Time
@@ -59,32 +57,11 @@ type parked struct {
 // ableAmong counts the members that, as far as is known here, can carry a report.
 func (st *state) ableAmong(members []uint32) (able int) {
 	for _, id := range members {
-		if st.able(ident.Member(id)) {
+		if m := ident.Member(id); st.lineage.Roster().Member(m) != nil && !slices.Contains(st.unable, m) {
 			able++
 		}
 	}
 	return able
-}
-
-func (st *state) able(m ident.Member) bool {
-	return st.lineage.Roster().Member(m) != nil && !slices.Contains(st.unable, m)
-}
-
-// orphaned reports whether none of the members can carry a report that came at some time. One that has since been away during
-// an outage most likely lacks it, and a quiet switch does not send it again.
-func (s *shard) orphaned(members []uint32, cameAt time.Time) bool {
-	return !slices.ContainsFunc(members, func(id uint32) bool {
-		return s.able(ident.Member(id)) && s.standby.awayAt[ident.Member(id)].Before(cameAt)
-	})
-}
-
-// noteAway is for a controller that is stale.
-func (s *shard) noteAway() {
-	if s.inOutage() {
-		for _, m := range s.unable {
-			s.standby.awayAt[m] = s.now
-		}
-	}
 }
 
 // turn is how long a controller has to show a report in its lane: its way there and on to here, and a wait for each check.
@@ -119,7 +96,6 @@ func (s *shard) standBy() (wait time.Duration) {
 	b.expire(s.now.Add(-life))
 	if wait = s.giveReminders(); !s.writable(s.now) {
 		b.freshSince = time.Time{}
-		s.noteAway()
 		return wait
 	}
 	failed := slices.ContainsFunc(s.unable, func(m ident.Member) bool { return !slices.Contains(b.unable, m) })
@@ -153,7 +129,7 @@ func (b *standby) expire(before time.Time) {
 func (s *shard) takeOrphans() {
 	for i := range s.standby.held {
 		h := &s.standby.held[i]
-		if h.raw == nil || !s.orphaned(h.before, h.since) {
+		if h.raw == nil || s.ableAmong(h.before) > 0 {
 			continue
 		}
 		if h.at.Compare(s.saved(h.from.sw)) > 0 {
