@@ -45,6 +45,8 @@ type conn struct {
 	// shown is the last certificate that the switch has shown.
 	shown             []byte
 	messages, queries int
+	// backlog is what the switch last said waits for credit.
+	backlog uint32
 }
 
 func (c *conn) isRefused() bool { return len(c.refused) > 0 }
@@ -57,6 +59,7 @@ func (c *conn) close() {
 
 func (c *conn) receive(message *pb.SwitchMessage) {
 	w := c.node.world
+	c.backlog = message.Backlog
 	if c.messages++; message.Relayed != nil {
 		c.relayed(message.Relayed)
 	}

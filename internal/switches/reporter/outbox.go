@@ -19,6 +19,8 @@ type outbox struct {
 	sent int
 	// backlog is about how many bytes of changes wait for credit.
 	backlog int
+	// asked is the controller that was last told of that, or 0.
+	asked ident.Member
 	// news says that the homes have yet to be told what the switch holds.
 	news bool
 	// late is set from a report's retry until the changes that have waited for it are sent. Those must not wait out the timer again.
@@ -102,14 +104,17 @@ func (o *outbox) probeAtRetry(now time.Time) {
 	}
 }
 
-// askForCredit keeps the backlog in some controller's line. Asked says that it has been in one.
-func (o *outbox) askForCredit(now time.Time, asked, retry bool) {
+// askForCredit keeps the backlog in the line of the controller whose credit counts. A quiet one is told once.
+func (o *outbox) askForCredit(now time.Time, retry bool) {
 	c := o.courier
 	if former := c.table.lender; c.queue(now, o.backlog > MaxSmall) {
 		o.to(former, false, 0) // That frees its place there.
 		o.probe(now, c.asked())
-	} else if o.backlog > 0 && (!asked || retry && c.table.lender == 0 && !c.find(c.asked()).quiet(now)) {
+	} else if o.backlog > 0 && (o.asked != c.asked() || retry && c.table.lender == 0 && !c.find(c.asked()).quiet(now)) {
 		o.probe(now, c.asked())
+	}
+	if o.asked = c.asked(); o.backlog == 0 {
+		o.asked = 0
 	}
 }
 

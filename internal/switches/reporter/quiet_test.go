@@ -102,3 +102,16 @@ func TestAReportIsSentFewTimesWhileDeadConnectionsAreGivenUp(t *testing.T) {
 		}
 	}
 }
+
+// Its carrier dies with its place in line, and a standby's receipt brings no credit.
+func TestASwitchAsksAQuietControllerThatWithholdsItsCredit(t *testing.T) {
+	w, n := askedForQuiet(t, 3)
+	carrier, standby := n.homes[0].ID, n.conn(n.homes[1].ID)
+	w.down[carrier], w.down[n.homes[2].ID], standby.credit = true, true, new(uint32)
+	n.setFlow(1, "east")
+	n.tell(carrier, &pb.HomeMessage{RetryAfterMs: 3000})
+	n.setFlow(2, "east")
+	if w.run(reporter.RetryAfter); n.savedBy != standby.home || standby.backlog == 0 {
+		t.Errorf("c%d gave the receipt, and c%d knows of %d bytes that wait", n.savedBy, standby.home, standby.backlog)
+	}
+}

@@ -86,7 +86,6 @@ func (s *stream) stoodBy() bool {
 // send decides what goes to whom, and completes the messages. After a retry that is all which the switch waits for.
 func (m *Machine) send(retry bool) {
 	c, o := &m.courier, &m.outbox
-	asked := o.backlog > 0
 	if o.backlog = 0; m.stream.booted && m.room() <= 0 {
 		o.backlog = m.backlog()
 	}
@@ -98,7 +97,7 @@ func (m *Machine) send(retry bool) {
 	if c.spell == returning {
 		c.resume(m.now)
 		m.stream.forgetCopies(func(ident.Member) bool { return true })
-		o.late, o.sent, asked = false, 0, false
+		o.late, o.sent, o.asked = false, 0, 0
 	}
 	c.reviewSpell(m.now)
 	// While more receipts are late, those changes have yet to be signed.
@@ -115,7 +114,7 @@ func (m *Machine) send(retry bool) {
 	if retry && (c.tries > 1 || !m.stream.stoodBy()) {
 		o.probeAtRetry(m.now)
 	}
-	o.askForCredit(m.now, asked, retry)
+	o.askForCredit(m.now, retry)
 	o.keepInTouch(m.now)
 	c.arm(m.now, len(m.stream.window) > 0 || !m.stream.enrolled || o.backlog > 0 || m.contesting() || m.survey.portsAreLate(), m.allowance(), m.uplink.spent())
 }
