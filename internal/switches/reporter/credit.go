@@ -21,6 +21,9 @@ type credit struct {
 	bytes int
 	from  ident.Member
 	at    time.Time
+	// reopened lasts from the first credit after an outage until the next Flush.
+	reopened bool
+	stale    bool
 }
 
 // table is the state of the bulk that waits or is under way.
@@ -62,7 +65,7 @@ func (c *courier) granted(now time.Time, from ident.Member, bytes int, withRecei
 	default:
 		return
 	}
-	c.credit = credit{bytes, from, now}
+	c.credit = credit{bytes, from, now, c.credit.reopened || c.credit.stale && bytes > 0, stale || c.credit.stale && bytes == 0}
 }
 
 // queue chooses the lender if a table waits, and reports whether it has left another.
