@@ -21,9 +21,6 @@ type credit struct {
 	bytes int
 	from  ident.Member
 	at    time.Time
-	// reopened lasts from the first credit after an outage until the next Flush.
-	reopened bool
-	stale    bool
 }
 
 // table is the state of the bulk that waits or is under way.
@@ -65,7 +62,7 @@ func (c *courier) granted(now time.Time, from ident.Member, bytes int, withRecei
 	default:
 		return
 	}
-	c.credit = credit{bytes, from, now, c.credit.reopened || c.credit.stale && bytes > 0, stale || c.credit.stale && bytes == 0}
+	c.credit = credit{bytes, from, now}
 }
 
 // queue chooses the lender if a table waits, and reports whether it has left another.

@@ -99,7 +99,6 @@ func (m *Machine) send(retry bool) {
 		m.stream.forgetCopies(func(ident.Member) bool { return true })
 		o.late, o.sent, o.asked = false, 0, 0
 	}
-	c.credit.reopened = false
 	c.reviewSpell(m.now)
 	// While more receipts are late, those changes have yet to be signed.
 	if m.uplink.sendReports(); c.tries == 0 && !m.stream.late() {

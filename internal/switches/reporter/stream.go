@@ -151,7 +151,7 @@ func (s *stream) late() bool {
 // What has waited also goes along with the first retry, and with what is sent again after an outage, or two slow commits in a row would add up.
 func (m *Machine) signReports(retry bool) {
 	s := &m.stream
-	late := m.stream.late() && m.courier.spell != returning && !m.courier.credit.reopened && (!retry || m.courier.tries > 1 || s.downsUnderWay() >= lateDowns)
+	late := m.stream.late() && m.courier.spell != returning && (!retry || m.courier.tries > 1 || s.downsUnderWay() >= lateDowns)
 	for s.booted && len(s.window) < evidence.Window {
 		room, full := m.room(), len(m.flows.queue) >= evidence.MaxObservations || m.backlog() >= evidence.MaxReportSize
 		d := draft{bulk: room > MaxSmall && full}
