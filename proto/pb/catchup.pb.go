@@ -224,7 +224,10 @@ type RunRequest struct {
 	// to fit. It then asks the same peer for the blocks after those.
 	InParts bool `protobuf:"varint,2,opt,name=in_parts,json=inParts,proto3" json:"in_parts,omitempty"`
 	// If the peer lacks the next block, the asker takes the first later run that it has.
-	Skip          bool `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
+	Skip bool `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
+	// The asker would like the run to end at the first certificate past so many
+	// bytes. 0 leaves that to the peer.
+	Size          uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +281,13 @@ func (x *RunRequest) GetSkip() bool {
 		return x.Skip
 	}
 	return false
+}
+
+func (x *RunRequest) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 // ChangeRequest asks for the first block after the one named that changed the
@@ -652,12 +662,13 @@ const file_cairn_v1_catchup_proto_rawDesc = "" +
 	"\x05piece\x18\x05 \x01(\v2\x16.cairn.v1.PieceRequestH\x00R\x05piece\x121\n" +
 	"\x06change\x18\x06 \x01(\v2\x17.cairn.v1.ChangeRequestH\x00R\x06change\x121\n" +
 	"\x06header\x18\a \x01(\v2\x17.cairn.v1.HeaderRequestH\x00R\x06headerB\x06\n" +
-	"\x04kind\"Q\n" +
+	"\x04kind\"e\n" +
 	"\n" +
 	"RunRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x04R\x05limit\x12\x19\n" +
 	"\bin_parts\x18\x02 \x01(\bR\ainParts\x12\x12\n" +
-	"\x04skip\x18\x03 \x01(\bR\x04skip\"\x0f\n" +
+	"\x04skip\x18\x03 \x01(\bR\x04skip\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x04R\x04size\"\x0f\n" +
 	"\rChangeRequest\"\x0f\n" +
 	"\rHeaderRequest\"6\n" +
 	"\fPieceRequest\x12\x12\n" +

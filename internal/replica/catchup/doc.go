@@ -18,6 +18,8 @@
 // and a slow network is not mistaken for a liar. Peers' word that something is
 // gone is acted on only when no more than f others are left to ask.
 //
+// A peer at another site is asked for no more at a time than its link carries without a queue: see window.go.
+//
 // A [Stock] fetches either while the data folder is still being read.
 //
 // A [Server] keeps recent blocks and views, pins a view while a peer fetches it,

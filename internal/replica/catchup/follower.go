@@ -115,6 +115,11 @@ func (f *Follower) WantFrom(now time.Time, servers, roster *cert.Roster, target 
 	}
 	if !f.active {
 		f.active, f.stall = true, minStall
+		if now.Sub(f.gained) > minStall { // The links may have changed since the last catch-up.
+			for _, p := range f.peers {
+				p.window = newWindow(p.window.remote)
+			}
+		}
 		f.restart(now)
 	}
 	f.target = durable.Head{Header: target, Certificate: c}
@@ -123,10 +128,11 @@ func (f *Follower) WantFrom(now time.Time, servers, roster *cert.Roster, target 
 // meet takes on an epoch's peers, and drops all that was under way in the last.
 func (f *Follower) meet(roster *cert.Roster) {
 	f.servers, f.peers, f.active, f.reached = roster, nil, false, nil
+	self := roster.Member(f.self)
 	for i := range roster.Members {
 		// Each follower starts with another peer.
-		if id := roster.Members[(i+int(f.self))%roster.N()].ID; id != f.self {
-			f.peers = append(f.peers, newPeer(id))
+		if m := &roster.Members[(i+int(f.self))%roster.N()]; m.ID != f.self {
+			f.peers = append(f.peers, newPeer(m.ID, self == nil || m.Site != self.Site))
 		}
 	}
 }
@@ -166,8 +172,11 @@ func (f *Follower) Receive(now time.Time, from ident.Member, reply *pb.CatchupRe
 	}
 	p := f.peers[i]
 	r := p.answered(reply.GetId())
+	if r == nil {
+		return
+	}
+	p.restUntil(now.Add(p.window.answered(reply.SizeVT(), now.Sub(r.sent))))
 	switch {
-	case r == nil:
 	case reply.GetLack() == gone, reply.GetLack() == notYet:
 		p.lacks(now, r, reply.GetLack())
 	case r.part != nil && reply.GetPiece() != nil:

@@ -62,6 +62,17 @@ func RunAfter(at durable.Place, blocks iter.Seq[Kept]) Run {
 	return run[:cmp.Or(certified, len(run))]
 }
 
+// upTo ends the run at the first certificate past a size, unless that is 0.
+func (r Run) upTo(size uint64) Run {
+	var sum uint64
+	for i := range r {
+		if sum += uint64(r[i].size()); size > 0 && sum >= size && len(r[i].Certificate) > 0 {
+			return r[:i+1]
+		}
+	}
+	return r
+}
+
 // Answers reports whether the run may be sent for a request.
 func (r Run) Answers(request *pb.RunRequest) bool {
 	return len(r) > 0 && (request.GetInParts() || len(r[len(r)-1].Certificate) > 0)

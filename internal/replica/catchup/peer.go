@@ -32,6 +32,7 @@ type peer struct {
 	id       ident.Member
 	open     []*request // oldest first; each holds its place until its answer is checked
 	pace     *rate.Limiter
+	window   window
 	timeout  time.Duration
 	slack    time.Duration // what the queues between the two may add to any wait
 	lost     uint64        // the id of the last request given up on, until a late answer comes
@@ -49,11 +50,23 @@ type request struct {
 	part     *part   // nil for a run
 	earlier  stretch // what a run goes on from
 	room     int     // the most that the two may come to, without a certificate
+	size     int     // that a run is asked to have
 	answered bool
 }
 
-func newPeer(id ident.Member) *peer {
-	return &peer{id: id, pace: rate.NewLimiter(askedRate, askedBurst), timeout: minTimeout}
+func newPeer(id ident.Member, remote bool) *peer {
+	p := &peer{id: id, pace: rate.NewLimiter(askedRate, askedBurst), window: newWindow(remote), timeout: minTimeout}
+	if remote { // Runs come from the follower's own site, unless that is slow with them.
+		p.delay = hedgeAfter
+	}
+	return p
+}
+
+// restUntil lengthens the peer's rest.
+func (p *peer) restUntil(t time.Time) {
+	if t.After(p.rest) {
+		p.rest = t
+	}
 }
 
 // readyAt returns the earliest time, from now on, at which the peer may be asked.

@@ -10,10 +10,6 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// window is how many pieces one peer is asked for at a time: about 2 MiB, which
-// fills 600 Mbit/s over a round trip of 25 ms.
-const window = 8
-
 // transfer is the state of catching up by pieces.
 type transfer struct {
 	head      durable.Head // without its view
@@ -83,7 +79,7 @@ func (f *Follower) fetchPieces(now time.Time, have durable.Head) {
 			f.askPiece(now, p, t.parts[0])
 		}
 		idle := len(p.open) == 0
-		for len(p.open) < window && !p.readyAt(now).After(now) {
+		for len(p.open) < p.window.pieces() && !p.readyAt(now).After(now) {
 			w := t.next(now, p, idle)
 			if w == nil {
 				break

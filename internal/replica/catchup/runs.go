@@ -161,7 +161,7 @@ func (f *Follower) fetchRuns(now time.Time, have durable.Head) {
 
 // askRun asks a peer for the blocks after a height, and after those that the peer has sent since.
 func (f *Follower) askRun(now time.Time, p *peer, after uint64, have durable.Head) {
-	run, room := &pb.RunRequest{InParts: true}, MaxStretch
+	run, room := &pb.RunRequest{InParts: true, Size: uint64(p.window.bytes)}, MaxStretch
 	if !f.PreferBlocks {
 		if run.Limit = keptBytes; have.View != nil {
 			run.Limit = uint64(backlogLimit(have.View.Tree()))
@@ -170,7 +170,7 @@ func (f *Follower) askRun(now time.Time, p *peer, after uint64, have durable.Hea
 	}
 	p.stretch.after = after
 	at := durable.Place{Epoch: f.have.Epoch, Height: after + uint64(len(p.stretch.blocks))}
-	f.ask(now, p, at, &request{earlier: p.stretch, room: room}, &pb.CatchupRequest{Kind: &pb.CatchupRequest_Run{Run: run}})
+	f.ask(now, p, at, &request{earlier: p.stretch, room: room, size: p.window.bytes}, &pb.CatchupRequest{Kind: &pb.CatchupRequest_Run{Run: run}})
 }
 
 func (f *Follower) applyRun(o *offer, have durable.Head) {
@@ -224,7 +224,7 @@ func (f *Follower) acceptRun(now time.Time, o *offer, advance *Advance) {
 	for _, p := range f.peers {
 		p.saysGone, p.lacked = false, p.lacked && !level
 	}
-	if level || (&pb.CertifiedRun{Blocks: advance.Blocks}).SizeVT() >= fullRun/2 {
+	if level || (&pb.CertifiedRun{Blocks: advance.Blocks}).SizeVT() >= o.request.size/2 {
 		o.from.delay = o.took
 	} else { // It lags, or it trickles.
 		o.from.delay += o.took + hedgeAfter

@@ -41,5 +41,5 @@ func (p *peer) extend(now time.Time, r *request, blocks []*pb.Block) {
 	s.blocks = slices.Concat(s.blocks, blocks)
 	p.close(r)
 	p.stretch, p.delay = s, p.delay+hedgeAfter
-	p.rest = now.Add(time.Duration(added/requestBytes) * time.Second / askedRate)
+	p.restUntil(now.Add(time.Duration(added/requestBytes) * time.Second / askedRate))
 }

@@ -60,7 +60,9 @@ type world struct {
 	have     durable.Head
 	height   int           // of the cluster
 	work     time.Duration // of each job
-	storm    bool          // the cluster goes on committing
+	// trunks has the link from each peer that is behind a narrow one.
+	trunks map[ident.Member]*trunk
+	storm  bool // the cluster goes on committing
 
 	blamed                                 map[ident.Member]bool
 	lied, transfers, pieceBytes, throttled int
@@ -186,6 +188,9 @@ func (w *world) serve(r Request) {
 		}
 	}
 	w.pieceBytes += len(reply.GetPiece())
+	if trunk := w.trunks[r.To]; trunk != nil {
+		late += trunk.carry(w.now, reply.SizeVT())
+	}
 	w.after(oneWay+late, func() { w.follower.Receive(w.now, r.To, reply) })
 }
 

@@ -1,0 +1,55 @@
+package catchup
+
+import "time"
+
+const (
+	// fullWindow is the most that one peer is asked for at a time. It fills 600 Mbit/s over a round trip of 25 ms.
+	fullWindow = 8 * requestBytes
+	// leastWindow takes 13 ms of the narrowest link that the manual allows. A piece is asked for whatever the window.
+	leastWindow = requestBytes / 4
+	// queueTarget is how much longer than a peer's quickest answer another may take. More shows a queue on the way.
+	queueTarget = 30 * time.Millisecond
+	// A peer that makes a queue with a single piece rests for restFactor times that queue, up to longestRest. So a few
+	// such peers, each serving two followers, leave their link idle now and then.
+	restFactor, longestRest = 4, time.Second
+)
+
+// window is how many bytes a peer is asked for at a time.
+//
+// Votes share the links between sites, and wait in any queue that a catch-up makes there. So the window of a peer at another site
+// opens only while its answers are timely, as that of TCP Vegas does. TCP's own would open until the queue overflows.
+type window struct {
+	bytes int
+	// remote is set for a peer at another site.
+	remote bool
+	// quickest is the shortest time that an answer has taken, or 0.
+	quickest time.Duration
+}
+
+func newWindow(remote bool) window {
+	if remote {
+		return window{bytes: leastWindow, remote: true}
+	}
+	return window{bytes: fullWindow}
+}
+
+func (w *window) pieces() int { return max(w.bytes/requestBytes, 1) }
+
+// answered takes an answer, and returns how long the peer should rest.
+func (w *window) answered(size int, took time.Duration) (rest time.Duration) {
+	if !w.remote {
+		return 0
+	}
+	if w.quickest == 0 || took < w.quickest {
+		w.quickest = took
+	}
+	queue := took - w.quickest
+	if queue <= queueTarget {
+		w.bytes = min(w.bytes+size, fullWindow)
+		return 0
+	}
+	if w.bytes = max(w.bytes-size/2, leastWindow); w.bytes >= requestBytes {
+		return 0
+	}
+	return min(restFactor*queue*time.Duration(min(size, requestBytes))/requestBytes, longestRest)
+}
