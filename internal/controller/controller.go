@@ -97,6 +97,8 @@ type controller struct {
 	// Only the loop touches these.
 	machine replica.Machine
 	pacing  pacing
+	// bulkDown is what the replica was last told.
+	bulkDown []ident.Member
 	// effects are the present turn's. As its own variable they would be allocated in each, since the gateway is an interface.
 	effects replica.Effects
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,10 +16,12 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cli"
 	"github.com/cairn-sdn/cairn/internal/controller"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // freezer is the real disk, with syncs that neither fail nor return while it is locked.
@@ -106,6 +109,43 @@ func TestAStuckWriteOfTheKeptBlocksIsNoticed(t *testing.T) {
 	c.awaitPage("/readyz", " 503 stalled: its disk does not finish a write")
 	thaw()
 	c.awaitPage("/readyz", " 200 ")
+}
+
+// firewalled takes no calls at one address.
+type firewalled struct {
+	transport.Network
+	address string
+}
+
+func (n firewalled) Listen(address string) (net.Listener, error) {
+	l, err := n.Network.Listen(address)
+	if err != nil || address != n.address {
+		return l, err
+	}
+	return deafListener{l}, nil
+}
+
+type deafListener struct{ net.Listener }
+
+func (l deafListener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		_ = conn.Close()
+	}
+}
+
+// The first controller makes all its connections for votes itself, and none of those for long batches.
+func TestAHalfConnectedControllerIsNoSpare(t *testing.T) {
+	c := newCluster(t, 4)
+	c.startWith("c1", func(p *controller.Parts) { p.Network = firewalled{p.Network, c.config("c1").Lineage.Roster().Named("c1").PeerAddress} })
+	c.start(c.without("c1")...)
+	c.awaitStatusText("3 of 4 controllers", "stalled: it has only one of its two connections to c2, c3, c4")
+	c.awaitPage("/readyz", " 503 stalled: it has only one")
+	c.awaitPage("/metrics", "cairn_margin_controllers -")
+	c.AwaitStatus("c2", func(s *pb.ServerStatus) bool { return !s.Peers[0].Voting && s.Peers[1].Voting })
 }
 
 // abstainer says that it is well and answers pings, but while told to it sends its votes only to itself.

@@ -31,9 +31,12 @@ func (s *status) reports() int { return s.Pending - s.PendingWrites }
 
 // setStatus publishes the replica's state, and logs what an operator would want to know of it.
 func (c *controller) setStatus(now time.Time, s replica.Status) {
+	roster, half := s.Lineage.Roster(), c.halfConnected(s.Peers)
 	switch promise, _ := c.ring.Plan().Promise(); {
 	case s.Phase == replica.Voting && c.disk.BusyFor(now) > pace.Patience(promise):
 		s.Phase, s.Why = health.Stalled, "its disk does not finish a write"
+	case s.Phase == replica.Voting && len(half) > roster.N()-roster.Quorum():
+		s.Phase, s.Why = health.Stalled, "it has only one of its two connections to "+strings.Join(half, ", ")+"; the peers' TCP port must be open both ways"
 	case s.Absent:
 		s.Phase, s.Why = health.Stalled, cmp.Or(s.Why, "its votes are late: it is cut off from the leader, or its disk or its processor is too slow")
 	case s.Unvouched:
@@ -76,6 +79,15 @@ func (c *controller) setStatus(now time.Time, s replica.Status) {
 	default:
 		c.log.Warn("not in touch with a quorum: refusing writes, and tagging reads stale")
 	}
+}
+
+func (c *controller) halfConnected(peers []replica.Peer) (names []string) {
+	for _, p := range peers {
+		if p.HalfConnected {
+			names = append(names, c.nameOf(p.ID))
+		}
+	}
+	return names
 }
 
 func (c *controller) nameOf(id ident.Member) string {

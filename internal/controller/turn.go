@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -113,6 +115,7 @@ func (c *controller) gather(now time.Time) int {
 	for _, event := range events {
 		c.machine.Step(now, event)
 	}
+	c.tellOfBulk(now)
 	messages := c.mesh.Drain(func(from ident.Member, message *pb.PeerMessage) {
 		if message == nil {
 			c.machine.Step(now, replica.HungUp{From: from})
@@ -133,6 +136,14 @@ func (c *controller) gather(now time.Time) int {
 		c.machine.Step(now, <-c.submitted)
 	}
 	return len(events) + messages + entries
+}
+
+// tellOfBulk tells the replica of any change in the peers that it can send no bulk.
+func (c *controller) tellOfBulk(now time.Time) {
+	if down := c.mesh.WithoutBulk(make([]ident.Member, 0, cert.MaxMembers)); !slices.Equal(down, c.bulkDown) {
+		c.bulkDown = slices.Clone(down)
+		c.machine.Step(now, replica.BulkDown{Peers: c.bulkDown})
+	}
 }
 
 // offence takes the mesh's word of bad input. What it costs a peer is for the replica to say.

@@ -19,6 +19,9 @@ func (ps *peers) hear(p *peer) {
 	if quiet := ps.awake - p.Spoke; quiet < ps.longestStall() && p.voting && !p.Gone {
 		ps.stalls.Add(p.id, quiet-ps.breath())
 	}
+	if !ps.heardLately(p) || !slices.Contains(ps.bulkDown, p.id) {
+		p.bulkAt = ps.awake
+	}
 	p.heard, p.Spoke, p.Gone = ps.now, ps.awake, false
 }
 

@@ -57,6 +57,9 @@ type Received struct {
 // HungUp says that a peer has closed the connection that its messages came by, after the last of them.
 type HungUp struct{ From ident.Member }
 
+// BulkDown lists the peers that Bulk envelopes cannot reach, until the next one.
+type BulkDown struct{ Peers []ident.Member }
+
 // Abused says that a peer has sent what its connection could not take: a malformed message.
 type Abused struct {
 	From ident.Member
@@ -99,6 +102,7 @@ type Checkpointed struct{ Version uint64 }
 
 func (Received) event()      {}
 func (HungUp) event()        {}
+func (BulkDown) event()      {}
 func (Abused) event()        {}
 func (Introduced) event()    {}
 func (Met) event()           {}
@@ -280,6 +284,8 @@ type Peer struct {
 	Heard     time.Time
 	RoundTrip time.Duration
 	Voting    bool
+	// HalfConnected is set while it is heard, but no long batch passes either way. It does not count as Voting then.
+	HalfConnected bool
 	// Missed has the members whose votes it says that it does not get.
 	Missed []uint32
 }

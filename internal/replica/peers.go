@@ -32,6 +32,8 @@ type peers struct {
 	witnessed bool
 	// spoke is when the controller last said something to everyone.
 	spoke time.Duration
+	// bulkDown is the driver's last word.
+	bulkDown []ident.Member
 }
 
 // peer is all that is known of one member, for the judging of leaders, standbys and operators alike.
@@ -40,6 +42,8 @@ type peer struct {
 	pace.Contact
 	id    ident.Member
 	heard time.Time
+	// bulkAt is when it was last heard while its connection for bulk worked, or first heard after a silence.
+	bulkAt time.Duration
 	// missed has the members whose votes it says that it does not get.
 	missed []uint32
 	// voting and far are its own word.
@@ -64,7 +68,7 @@ type peer struct {
 func (ps *peers) of(id ident.Member) *peer {
 	p := ps.known[id]
 	if p == nil {
-		p = &peer{id: id, Contact: pace.Contact{Spoke: ps.awake, Replied: ps.awake}, budget: police.NewBudget(ps.roster().F())}
+		p = &peer{id: id, bulkAt: ps.awake, Contact: pace.Contact{Spoke: ps.awake, Replied: ps.awake}, budget: police.NewBudget(ps.roster().F())}
 		ps.known[id] = p
 	}
 	return p
@@ -138,14 +142,19 @@ func (ps *peers) takeAttendance() bool {
 }
 
 func (ps *peers) getsVotesOf(p *peer) bool {
-	return p.voting && !ps.attendance.Absent(&p.Health) && ps.now.Sub(p.heard) <= 2*ps.limits.Promise
+	return p.voting && !ps.attendance.Absent(&p.Health) && ps.heardLately(p) && !ps.halfConnected(p)
 }
+
+func (ps *peers) heardLately(p *peer) bool { return ps.now.Sub(p.heard) <= 2*ps.limits.Promise }
+
+// halfConnected reports whether a peer has long been heard without its connection for bulk. It votes only while all batches are short.
+func (ps *peers) halfConnected(p *peer) bool { return p.Spoke-p.bulkAt > 2*ps.limits.Promise }
 
 func (ps *peers) describe() []Peer {
 	list := make([]Peer, len(ps.core.Others()))
 	for i, id := range ps.core.Others() {
 		p := ps.of(id)
-		list[i] = Peer{ID: id, Heard: p.heard, RoundTrip: p.Trip, Voting: ps.getsVotesOf(p), Missed: p.missed}
+		list[i] = Peer{ID: id, Heard: p.heard, RoundTrip: p.Trip, Voting: ps.getsVotesOf(p), HalfConnected: ps.halfConnected(p) && ps.heardLately(p), Missed: p.missed}
 	}
 	return list
 }

@@ -117,6 +117,8 @@ func (r *Replica) Step(now time.Time, event Event) {
 		r.receive(e.From, e.Message)
 	case HungUp:
 		r.peers.hungUp(e.From)
+	case BulkDown:
+		r.peers.bulkDown = e.Peers
 	case Introduced:
 		r.introduced(e.Change)
 	case Abused:

@@ -72,7 +72,10 @@ func (l *line) open() [2]*conversation {
 
 func (l *line) now() *conversation { return l.open()[1] }
 
-func (l *line) connected() bool { return l.now() != nil && !l.failed.Load() }
+func (l *line) connected() bool {
+	c := l.now()
+	return c != nil && !l.failed.Load() && c.ear.silence() < silenceLimit
+}
 
 // converse carries a channel on a connection, which it reads through from, until that ends or is replaced.
 func (m *Mesh) converse(conn *tls.Conn, from *ear, p *peer, channel Channel) {

@@ -230,6 +230,16 @@ func (m *Mesh) Drain(receive func(from ident.Member, message *pb.PeerMessage)) i
 	return total
 }
 
+// WithoutBulk appends the peers to which the Bulk channel does not work.
+func (m *Mesh) WithoutBulk(list []ident.Member) []ident.Member {
+	for _, p := range *m.peers.Load() {
+		if !p.lines[Bulk].connected() {
+			list = append(list, p.id)
+		}
+	}
+	return list
+}
+
 // Link describes the connections to one peer.
 type Link struct {
 	Name      string
