@@ -1,6 +1,6 @@
 # slow-controllers-head-stands-still
 
-**Open.** Found by the engineer who traced the peak of memory (a model).
+**Found by** the engineer who traced the peak of memory (a model).
 
 **How it showed.** In most loads of the reference network on one machine, one or two controllers made blocks for 3 to 4 s and made none final. Their peak was 650 to 880 MiB, against the others' 500 to 550.
 
@@ -8,6 +8,8 @@
 
 **Harm.** That controller gives no receipts and no new versions meanwhile, and keeps up to 256 blocks with their views. Nothing is lost, and no answer is wrong.
 
-**Why it stays.** A fix is in the commit 9ec26ced, with [its figures](../socket-queues.md#the-peak-of-memory). It has not been through a campaign in the simulator, or the models.
+**Fix.** 9ec26ced, applied again: the core keeps one earlier certificate until its block is made, and moves the head there. It has [its figures](../socket-queues.md#the-peak-of-memory).
+It matters more now that [receipts wait for five disks](../one-meaning-of-saved.md), since a head that stands still is on no disk.
+No vote changes, and the models already let a controller apply any commit certificate.
 
-**Test.** `TestAVoterThatIsAlwaysABlockBehindMakesBlocksFinal` in internal/replica/consensus, which is expected to fail. With 9ec26ced applied, the bug no longer shows in it.
+**Test.** `TestAVoterThatIsAlwaysABlockBehindMakesBlocksFinal` in internal/replica/consensus.

@@ -159,8 +159,8 @@ func (c *Core[S]) Rebase(h cert.Header, certificate *pb.Certificate, state S) {
 	c.moveBase(base)
 }
 
-// finalize makes a checked block final, with the target's certificate.
-func (c *Core[S]) finalize(n *Node[S]) {
+// finalize makes a checked block final, with its commit certificate.
+func (c *Core[S]) finalize(n *Node[S], certificate *pb.Certificate) {
 	first := len(c.out.Final)
 	for m := n; m != c.tree.base; m = m.parent {
 		c.out.Final = append(c.out.Final, m)
@@ -170,7 +170,7 @@ func (c *Core[S]) finalize(n *Node[S]) {
 		m.parent = nil
 		c.tree.remember(m)
 	}
-	n.Certificate = c.target.cert
+	n.Certificate = certificate
 	c.store(&pb.Record{Kind: &pb.Record_Commit{Commit: n.Certificate}})
 	c.moveBase(n)
 }

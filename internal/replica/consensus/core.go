@@ -73,7 +73,9 @@ type Core[S State] struct {
 
 	voting bool
 	// target is the highest known certificate. It is above the base while blocks are missing.
-	target   proven
+	target proven
+	// stage is an earlier target. It stays until it is reached, so that the base moves while the target does.
+	stage    proven
 	tree     tree[S]
 	tallies  map[round]tally
 	fetcher  fetcher
@@ -250,7 +252,11 @@ func (c *Core[S]) settle() {
 		c.tree.changed = false
 		c.trace()
 		if n := c.tree.nodes[c.target.hash]; n != nil && n.checked {
-			c.finalize(n)
+			c.finalize(n, c.target.cert)
+			continue
+		}
+		if n := c.tree.nodes[c.stage.hash]; n != nil && n.checked {
+			c.finalize(n, c.stage.cert)
 			continue
 		}
 		if c.countAll(); c.ripe {

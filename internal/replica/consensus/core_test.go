@@ -7,7 +7,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -299,9 +298,10 @@ func TestAVoterThatIsAlwaysABlockBehindMakesBlocksFinal(t *testing.T) {
 		commit()
 		ours = v.add(ours, []byte("a cut"), state{})
 	}
-	moved := len(v.final) > 0
+	if len(v.final) < blocks/2 {
+		t.Errorf("while it is behind, %d blocks are final", len(v.final))
+	}
 	if v.add(ours, []byte("a cut"), state{}); len(v.final) != blocks+2 {
 		t.Fatalf("once it has caught up, %d blocks are final", len(v.final))
 	}
-	known.Wrong(t, "slow-controllers-head-stands-still", moved, true, false)
 }

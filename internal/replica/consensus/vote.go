@@ -218,6 +218,9 @@ func (c *Core[S]) note(p proven) {
 		c.store(&pb.Record{Kind: &pb.Record_Lock{Lock: p.cert}})
 	}
 	if p.cert.Kind == cert.Commit && p.mark.After(c.target.mark) {
+		if c.stage.mark.Height <= c.tree.base.Header.Height {
+			c.stage = c.target
+		}
 		c.target = p
 	}
 	if n := c.tree.nodes[p.hash]; n != nil {
