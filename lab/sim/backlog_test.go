@@ -77,3 +77,31 @@ func TestALeaderPilesUpNoBlocksWhileItHasNoQuorum(t *testing.T) {
 		}
 	}
 }
+
+// A quarter of the reference storm is crowd enough for stale controllers to ask for quiet.
+func TestAQuietCrowdsBacklogIsSavedWithinThePromiseAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	const switches = 3000
+	s := stage(t, Config{Seed: 1, Switches: switches, Agents: true})
+	s.run(3 * time.Second)
+	s.await("the agents settle", 10*time.Second, s.settled)
+	stop := s.Load(switches * 5 / 16) // A third are links, with two updates each.
+	s.run(time.Second)
+	each(s.Nodes[4:], (*Node).Kill)
+	s.run(12 * time.Second)
+	revive(s.Nodes)
+	back := s.Now()
+	s.run(promise)
+	stop()
+	waiting := 0
+	for _, sw := range s.Switches {
+		for _, at := range sw.changed {
+			if at < back {
+				waiting++
+			}
+		}
+	}
+	if waiting > 0 {
+		t.Errorf("%d changes from the outage still wait", waiting)
+	}
+}

@@ -29,6 +29,6 @@ for pair in "c1 c4" "c5 c6" "c2 c3" "c1 c4" "c5 c6" "c2 c3" "c1 c3" "c2 c6"; do
 		awk '{s += $4; l += $6; if ($12 > m) m = $12; for (i = 17; i < NF; i++) if ($i == "read-stale") r += $(i + 1)} END {print s + 0, l + 0, m + 0, r + 0}')
 	echo "$pair: $late of $saved updates in 5 s took over 500 ms, the slowest $worst; $stale of 50 reads were stale"
 	[ $((late * 100)) -le "$saved" ] || missed=$((missed + 1))
-	[ $missed -lt 2 ] || exit 1
+	[ $missed -lt 2 ] || too_late "in two rounds, over 1% of the updates took over 500 ms"
 	well
 done

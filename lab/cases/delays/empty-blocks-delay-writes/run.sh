@@ -21,5 +21,5 @@ start "${victims[0]}"
 end=$((SECONDS + 60)); until version --linearizable > /dev/null 2>&1; do [ $SECONDS -lt $end ] || setup_failed "the quorum did not return"; sleep 0.05; done
 echo "the outage began at version $before; now: $(ctl link a 1 | head -1)"
 began=$(date +%s%N); put shop second.csv; took=$((($(date +%s%N) - began) / 1000000))
-[ $took -le 2000 ] || { echo "BUG: with five controllers connected and nothing else to save, a write took $took ms"; exit 1; }
+[ $took -le 2000 ] || too_late "with five controllers connected and nothing else to save, a write took $took ms"
 echo "RIGHT: the write took $took ms"
