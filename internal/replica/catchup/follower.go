@@ -51,6 +51,7 @@ type Follower struct {
 	reached  *Advance // checked, and not yet handed over
 	failure  error
 	lastID   uint64
+	local    int // bytes that have come from its own site
 	out      Output
 }
 
@@ -132,7 +133,7 @@ func (f *Follower) meet(roster *cert.Roster) {
 	for i := range roster.Members {
 		// Each follower starts with another peer.
 		if m := &roster.Members[(i+int(f.self))%roster.N()]; m.ID != f.self {
-			f.peers = append(f.peers, newPeer(m.ID, self == nil || m.Site != self.Site))
+			f.peers = append(f.peers, newPeer(m.ID, m.Site, self == nil || m.Site != self.Site))
 		}
 	}
 }
@@ -175,7 +176,11 @@ func (f *Follower) Receive(now time.Time, from ident.Member, reply *pb.CatchupRe
 	if r == nil {
 		return
 	}
-	p.restUntil(now.Add(p.window.answered(reply.SizeVT(), now.Sub(r.sent))))
+	size := reply.SizeVT()
+	if !p.window.remote {
+		f.local += size
+	}
+	p.restUntil(now.Add(p.window.answered(size, f.local-r.local, now.Sub(r.sent))))
 	switch {
 	case reply.GetLack() == gone, reply.GetLack() == notYet:
 		p.lacks(now, r, reply.GetLack())
@@ -291,7 +296,7 @@ func (f *Follower) wakeAt(now, t time.Time) {
 func (f *Follower) ask(now time.Time, p *peer, at durable.Place, r *request, message *pb.CatchupRequest) {
 	f.lastID++
 	message.Id, message.Epoch, message.Height = f.lastID, at.Epoch, at.Height
-	r.id, r.sent = f.lastID, now
+	r.id, r.sent, r.local = f.lastID, now, f.local
 	p.pace.AllowN(now, 1)
 	p.open = append(p.open, r)
 	f.out.Requests = append(f.out.Requests, Request{p.id, message})

@@ -30,6 +30,7 @@ const (
 // peer is what a follower knows of one server.
 type peer struct {
 	id       ident.Member
+	site     string
 	open     []*request // oldest first; each holds its place until its answer is checked
 	pace     *rate.Limiter
 	window   window
@@ -51,11 +52,12 @@ type request struct {
 	earlier  stretch // what a run goes on from
 	room     int     // the most that the two may come to, without a certificate
 	size     int     // that a run is asked to have
+	local    int     // Follower.local when it was sent
 	answered bool
 }
 
-func newPeer(id ident.Member, remote bool) *peer {
-	p := &peer{id: id, pace: rate.NewLimiter(askedRate, askedBurst), window: newWindow(remote), timeout: minTimeout}
+func newPeer(id ident.Member, site string, remote bool) *peer {
+	p := &peer{id: id, site: site, pace: rate.NewLimiter(askedRate, askedBurst), window: newWindow(remote), timeout: minTimeout}
 	if remote { // Runs come from the follower's own site, unless that is slow with them.
 		p.delay = hedgeAfter
 	}

@@ -78,6 +78,10 @@ func (f *Follower) fetchPieces(now time.Time, have durable.Head) {
 		if !t.greeted && !p.shunned.After(now) {
 			f.askPiece(now, p, t.parts[0])
 		}
+		if at := f.turnAt(p); at.After(now) {
+			f.wakeAt(now, at)
+			continue
+		}
 		idle := len(p.open) == 0
 		for len(p.open) < p.window.pieces() && !p.readyAt(now).After(now) {
 			w := t.next(now, p, idle)

@@ -98,6 +98,6 @@ func (f *Follower) Take(now time.Time, s *Stock) {
 	f.Want(now, s.roster, s.have.Header, s.have.Certificate)
 	for _, run := range s.runs {
 		end, _ := cert.ParseHeader(run.Certificate.Header) // It has been verified.
-		f.runs.offers = append(f.runs.offers, &offer{from: newPeer(f.self, false), request: new(request), run: run, end: end})
+		f.runs.offers = append(f.runs.offers, &offer{from: newPeer(f.self, "", false), request: new(request), run: run, end: end})
 	}
 }

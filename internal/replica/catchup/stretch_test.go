@@ -56,7 +56,7 @@ func TestBlocksThatOneCertificateMadeFinalComeInParts(t *testing.T) {
 
 func TestAPeersUnprovenBlocksAreBounded(t *testing.T) {
 	w, junk := behind(t), []*pb.Block{{Entries: make([][]byte, 1<<20)}}
-	p, now := newPeer(2, false), w.now
+	p, now := newPeer(2, "", false), w.now
 	for range 3 {
 		if p.extend(now, &request{earlier: p.stretch, room: MaxStretch}, junk); p.saysGone {
 			return

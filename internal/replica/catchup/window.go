@@ -12,6 +12,10 @@ const (
 	// A peer that makes a queue with a single piece rests for restFactor times that queue, up to longestRest. So a few
 	// such peers, each serving two followers, leave their link idle now and then.
 	restFactor, longestRest = 4, time.Second
+	// It rests for that long at once if the follower's own site has meanwhile sent minorShare times as much.
+	minorShare = 4
+	// turnLimit is how long a request to a narrow peer keeps the others at its site waiting.
+	turnLimit = 2 * hedgeAfter
 )
 
 // window is how many bytes a peer is asked for at a time.
@@ -35,8 +39,23 @@ func newWindow(remote bool) window {
 
 func (w *window) pieces() int { return max(w.bytes/requestBytes, 1) }
 
-// answered takes an answer, and returns how long the peer should rest.
-func (w *window) answered(size int, took time.Duration) (rest time.Duration) {
+// narrow reports whether the link has yet to show that it carries more than a piece at a time.
+func (w *window) narrow() bool { return w.pieces() == 1 }
+
+// turnAt returns when a peer may be asked for a piece. The narrow ones at a site take turns, since they share its link.
+func (f *Follower) turnAt(p *peer) (at time.Time) {
+	for _, other := range f.peers {
+		if n := len(other.open); n > 0 && other != p && other.site == p.site && other.window.narrow() && p.window.narrow() {
+			if end := other.open[n-1].sent.Add(turnLimit); end.After(at) {
+				at = end
+			}
+		}
+	}
+	return at
+}
+
+// answered takes an answer, and how many bytes the follower's own site sent while it was awaited. It returns how long the peer should rest.
+func (w *window) answered(size, local int, took time.Duration) (rest time.Duration) {
 	if !w.remote {
 		return 0
 	}
@@ -50,6 +69,9 @@ func (w *window) answered(size int, took time.Duration) (rest time.Duration) {
 	}
 	if w.bytes = max(w.bytes-size/2, leastWindow); w.bytes >= requestBytes {
 		return 0
+	}
+	if size >= leastWindow && local >= minorShare*size {
+		return longestRest
 	}
 	return min(restFactor*queue*time.Duration(min(size, requestBytes))/requestBytes, longestRest)
 }
