@@ -126,7 +126,7 @@ func TestBlocksAreFetchedWhileTheFolderOpensThoughTwoPeersLie(t *testing.T) {
 	c.reboot(100)
 	o, lies := c.beginOpening(), 0
 	o.lie = func(from ident.Member, m *pb.PeerMessage) *pb.PeerMessage {
-		if run := m.GetCatchupReply().GetRun(); run != nil && from <= 2 {
+		if run := m.GetCatchupReply().GetRun(); run != nil && (from == 6 || from == 1) { // It asks those first.
 			run.Blocks[0].Entries, lies = [][]byte{{1}}, lies+1
 		}
 		return m
