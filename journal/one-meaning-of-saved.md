@@ -15,5 +15,15 @@ So the certificate must be on at least five of the seven disks before the receip
 
 Only the last was built. A liar can still [give a receipt early](bugs/report-receipt-before-five-disks.md), as it could in 5be4ffd7, and `spec/receipt.pml` still covers that.
 
+**The cost.** `storm+crashes+seconds-20` with seed 9042, on a quiet machine of 32 cores, three runs in turn: 31e5ff6a, whose product is 17bc9f12, and c5470600.
+
+| ms | Early | After five disks |
+|---|---|---|
+| Median | 41.5, 41.6, 40.2 | 49.5, 51.9, 47.8 |
+| p99 | 144, 146, 141 | 154, 163, 188 |
+| From a cut to a verified route, p99 | 186, 177, 191 | 177, 183, 214 |
+
+The national network was not measured. By the simulator's figures in early-receipts, it pays 30 to 60 ms at p99 with two controllers down.
+
 **Applications.** The guarantees said that their receipts wait for five disks, and the API's reference that a receipt does not show five disks. Both were true: an honest controller waits, and the bytes prove only five signatures.
 That is why the Go client polls. Both pages now say so.

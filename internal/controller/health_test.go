@@ -140,7 +140,8 @@ func (l deafListener) Accept() (net.Conn, error) {
 // The first controller makes all its connections for votes itself, and none of those for long batches.
 func TestAHalfConnectedControllerIsNoSpare(t *testing.T) {
 	c := newCluster(t, 4)
-	c.startWith("c1", func(p *controller.Parts) { p.Network = firewalled{p.Network, c.config("c1").Lineage.Roster().Named("c1").PeerAddress} })
+	address := c.config("c1").Lineage.Roster().Named("c1").PeerAddress
+	c.startWith("c1", func(p *controller.Parts) { p.Network = firewalled{p.Network, address} })
 	c.start(c.without("c1")...)
 	c.awaitStatusText("3 of 4 controllers", "stalled: it has only one of its two connections to c2, c3, c4")
 	c.awaitPage("/readyz", " 503 stalled: it has only one")
