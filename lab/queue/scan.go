@@ -17,6 +17,9 @@ var (
 	logLine    = regexp.MustCompile(`^ +\S+\.go:[0-9]+: (.*)`)
 )
 
+// noTests is what a Go test program says if its pattern matches none.
+const noTests = "no tests to run"
+
 // findings is what a job printed of note.
 type findings struct {
 	// output leaves out the lines of the Go tests that passed or were skipped.
@@ -49,6 +52,8 @@ func scan(log string) (f findings) {
 			}
 		} else if entry := logLine.FindStringSubmatch(line); entry != nil {
 			lines, logged[test] = append(lines, testLine{test, line}), entry[1]
+		} else if strings.HasPrefix(line, "testing: warning: "+noTests) {
+			f.skips = append(f.skips, skip{wholeJob, noTests})
 		} else if strings.HasPrefix(line, "        ") {
 			lines = append(lines, testLine{test, line})
 		} else {

@@ -56,6 +56,7 @@ func TestVerdicts(t *testing.T) {
 		{test, "test/a", late, "", failed, failed},
 		{test, "test/a", right, skipped("TestA", "known issue some-bug: lost: 3"), passed, passed},
 		{test, "test/a", right, skipped("TestA", "it needs dnsmasq"), failed, failed},
+		{test, "ovs/kernel", right, "testing: warning: no tests to run\nPASS\n", failed, failed},
 		{batch, "test/a", right, skipped("TestA", "it needs dnsmasq"), failed, failed},
 		{test, "test/a", right, skipped("TestDrill/b", "not judged: the race detector is on"), noVerdict, failed},
 		{test, "race/a/b", right, skipped("TestDrill/b", "not judged: the race detector is on"), passed, passed},

@@ -88,10 +88,10 @@ func (m *Machine) ErrorfDuring(from, to time.Time, format string, args ...any) {
 	m.tb.Helper()
 	longest := m.longest(from, to)
 	switch what := fmt.Sprintf(format, args...); {
-	case longest > 0:
-		NotJudged(m.tb, fmt.Sprintf("the machine stalled for %v, and %s", longest, what))
 	case m.slowed:
 		NotJudged(m.tb, "the race detector slows the programs past their timers, and "+what)
+	case longest > 0:
+		NotJudged(m.tb, fmt.Sprintf("the machine stalled for %v, and %s", longest, what))
 	default:
 		m.tb.Errorf("%s", what)
 	}

@@ -3,7 +3,7 @@
 # Right: within 60 s, status no longer says that two more controllers may fail.
 . "$(dirname "$0")/../lib.sh"
 found
-trap 'for c in c6 c7; do fsfreeze -u t/$c/data; done 2>/dev/null; finish 2>/dev/null' EXIT
+trap 'for c in c6 c7; do fsfreeze -u t/$c/data; done 2>/dev/null; crashes; finish 2>/dev/null' EXIT
 for c in c6 c7; do
 	truncate -s 200M $c.img; mkfs.ext4 -q $c.img; mv t/$c/data $c.keep; mkdir t/$c/data
 	mount -o loop $c.img t/$c/data || exit 2; cp -a $c.keep/. t/$c/data

@@ -4,7 +4,7 @@
 # CONTROL=1: they tell no lie.
 # Right: the p99 stays within 500 ms in every 5 s. The robbed switch's own waits are another matter.
 . "$(dirname "$0")/../../verdicts.sh"
-lab=$1/cairn-lab; work=$(mktemp -d); trap 'rm -rf "$work"' EXIT; cd "$work" || exit 2
+lab=$1/cairn-lab; W=$(mktemp -d); trap 'crashes; rm -rf "$W"' EXIT; cd "$W" || exit 2
 "$lab" gen meridian net --seed 5 --seconds 20 > /dev/null || exit 2
 echo at_ms,action,target,arg > net/faults.csv
 [ -n "$CONTROL" ] || for at in 2000 12000; do
