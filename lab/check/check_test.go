@@ -169,6 +169,9 @@ func TestModelAgreesWithView(t *testing.T) {
 			d.ask(d.w.Queries[:20]...)
 			end := d.end(rng.IntN(30), rng.IntN(2))
 			target := &pb.PlanPort{Switch: end.Switch, Port: []string{"", end.Port}[rng.IntN(2)]}
+			if target.Port != "" {
+				target.Duct = []string{"", "bridge", "tunnel"}[end.Switch%3]
+			}
 			edit := &pb.PlanEdit{Drains: []*pb.PlanDrain{{Target: target, Until: d.now + rng.Int64N(20_000)}}}
 			if rng.IntN(3) == 0 {
 				edit = &pb.PlanEdit{Undrain: []*pb.PlanPort{target}}

@@ -99,7 +99,7 @@ func (p *Plan) LastDrains() (last []Drain) {
 }
 
 // DrainsNameDucts reports whether the rules in force let a drain have a Duct.
-func (p *Plan) DrainsNameDucts() bool { return p.Rules() > evidence.Rules4 }
+func (p *Plan) DrainsNameDucts() bool { return p.Rules() >= evidence.Rules5 }
 
 // DrainText describes one of p's drains.
 func (p *Plan) DrainText(d Drain) string {
