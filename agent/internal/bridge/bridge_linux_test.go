@@ -216,6 +216,7 @@ func lostAppliance(n *network) {
 	must.Pass(n, n.at("fw").Adopt(n.Context(), "out", layout.Use{Role: layout.ToAppliance}))
 	n.awaitCondition("fw", segment.ApplianceCutOff, "", false)
 	n.awaitPackets()
+	n.vsctl("fw", fmt.Sprintf("wait-until Interface out mtu>=%d -- wait-until Interface back mtu>=%[1]d", pipeline.ApplianceMTU))
 	n.vsctl("fw", "del-port out -- del-port back")
 	n.awaitCondition("fw", segment.ApplianceCutOff, "out", true)
 	if n.crosses(100 * time.Millisecond) {

@@ -10,7 +10,6 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
-	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
@@ -53,17 +52,13 @@ func TestTheIngressFilterKnowsAPortByItsSourceAddress(t *testing.T) {
 	s.adopt("red", layout.Use{Role: layout.Tenant})
 	from, to := s.listen(sender, 0), s.listen("red", openPort)
 	s.carry("red")
-	source := func(port string) string {
-		address := pipeline.SourceAtFilter(port)
-		return net.HardwareAddr(address[:]).String()
-	}
-	must.Get(s.bridge.Flows(t.Context(), "add-flow cairn-ingress dl_src=%s,actions=in_port", source("red")))
-	s.reroute("ip link set dev eth0 address "+source("red"), "ip neighbour replace 10.1.0.1 lladdr 06:00:00:00:00:01 dev eth0")
+	must.Get(s.bridge.Flows(t.Context(), "add-flow cairn-ingress dl_src=%s,actions=in_port", sourceOf("red")))
+	s.reroute("ip link set dev eth0 address "+sourceOf("red"), "ip neighbour replace 10.1.0.1 lladdr 06:00:00:00:00:01 dev eth0")
 	s.until(func() bool {
 		from.send(openPort, asAnother)
 		return regexp.MustCompile("lookup=[1-9]").MatchString(must.Get(s.bridge.Output(t.Context(), "ovs-ofctl dump-tables cairn-ingress")))
 	})
-	must.Get(s.bridge.Flows(t.Context(), "add-flow cairn-ingress dl_src=%s,actions=in_port", source(sender)))
+	must.Get(s.bridge.Flows(t.Context(), "add-flow cairn-ingress dl_src=%s,actions=in_port", sourceOf(sender)))
 	if barrier(s, from, to, 30); to.has(asAnother) {
 		t.Error("a host has passed by another port's address")
 	}

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
@@ -33,6 +34,8 @@ type program struct {
 	refused map[string]error
 	// needs counts the rules that have each.
 	needs map[need]int
+	// These are the lines that pass each filter.
+	ingressLines, waypointLines pipeline.Lines
 	// fresh has the zones that are to be flushed before any flow is laid.
 	fresh []uint16
 	// counters is nil unless metrics are served.
@@ -45,6 +48,9 @@ type entry struct {
 }
 
 func newProgram(tickets pipeline.Tickets) *program {
+	if tickets.Secret == 0 {
+		tickets.Secret = rand.Uint64() //nolint:gosec // It comes from ChaCha8, which the system has seeded.
+	}
 	return &program{
 		wanted: reconcile.NewWanted(), entries: map[string]entry{}, sw: pipeline.Switch{Tickets: tickets}, refused: map[string]error{}, needs: map[need]int{},
 	}
@@ -70,6 +76,7 @@ func (p *program) update(u update, ports pipeline.Switch) (reissued bool, err er
 	}
 	was := p.sw
 	p.sw.Links, p.sw.Ports, p.sw.Handover, p.sw.Waypoint = ports.Links, ports.Ports, ports.Handover, ports.Waypoint
+	p.sw.TellsTags = ports.TellsTags
 	if u.Adjacencies != nil {
 		p.sw.Adjacencies = u.Adjacencies
 	}
@@ -84,7 +91,7 @@ func (p *program) update(u update, ports pipeline.Switch) (reissued bool, err er
 		}
 		stale = p.appendAffected(stale, replugged, overlap(r.claims, &table))
 	}
-	if replugged || r.members || u.Adjacencies != nil || !reflect.DeepEqual(was.Links, p.sw.Links) {
+	if replugged || r.members || u.Adjacencies != nil || !reflect.DeepEqual(was.Links, p.sw.Links) || !maps.Equal(was.Mixed, p.sw.Mixed) || was.TellsTags != p.sw.TellsTags {
 		if err := p.compileBase(); err != nil {
 			p.compiler = nil
 			return reissued, err
@@ -128,7 +135,7 @@ func (p *program) put(key string, e entry, r *reach) {
 	p.count(&was, -1)
 	p.count(&is, +1)
 	r.rules = r.rules || wasRule != isRule || was.Service != is.Service || was.Payload != is.Payload ||
-		!reflect.DeepEqual(was.Screen, is.Screen) || !reflect.DeepEqual(was.Filter, is.Filter)
+		!reflect.DeepEqual(was.Screen, is.Screen) || !reflect.DeepEqual(was.Filter, is.Filter) || !reflect.DeepEqual(was.Deliver, is.Deliver)
 	r.members = r.members || segment.KindOf(key) == segment.KindMembers
 	if (old.item == nil) == (e.item == nil) {
 		return
@@ -172,9 +179,12 @@ func (p *program) renewCompiler(table segment.Table) (reissued bool, err error) 
 	tickets, fresh := p.sw.Tickets.For(table.Rules)
 	reissued = !maps.Equal(tickets.Held, p.sw.Tickets.Held) || !maps.Equal(tickets.Latest, p.sw.Tickets.Latest)
 	p.sw.Tickets, p.sw.Table.Members, p.fresh = tickets, table.Members, append(p.fresh, fresh...)
+	p.sw.Mixed = pipeline.MixedPorts(table.Rules, p.sw.Ports)
 	whole := p.sw
 	whole.Table = table
-	p.compiler, err = pipeline.NewCompiler(whole)
+	if p.compiler, err = pipeline.NewCompiler(whole); err == nil {
+		p.ingressLines, p.waypointLines = p.compiler.Lines()
+	}
 	return reissued, err
 }
 

@@ -1,7 +1,11 @@
 package bridge
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
@@ -11,6 +15,8 @@ import (
 type site struct {
 	sight
 	ingress, waypoint filterState
+	// linesShut says that the ingress filter refuses the flows that its lines need.
+	linesShut bool
 }
 
 // filter keeps the number of a filter that is lost. With none, the pipeline would take the port to have no filter.
@@ -46,23 +52,32 @@ func (s *site) number(name string) openflow.PortNumber {
 	return 0
 }
 
+// mtu leaves it to the kernel's datapath, which drops each frame by itself, and may still cut a large packet into segments.
+func (s *site) mtu(ofPort int) pipeline.MTU {
+	if !s.Userspace {
+		return 0
+	}
+	return pipeline.MTU(min(ofPort, math.MaxUint16))
+}
+
 // pipeline returns the switch's ports for the compiler.
 func (s *site) pipeline() pipeline.Switch {
-	sw := pipeline.Switch{Links: map[string]pipeline.Link{}, Ports: map[string]pipeline.Port{}}
+	sw := pipeline.Switch{Links: map[string]pipeline.Link{}, Ports: map[string]pipeline.Port{}, TellsTags: s.Userspace && !s.TwoTags}
 	for name := range s.present {
 		switch p := s.Ports[name]; p.Role {
 		case layout.Link:
 			l := s.links[name].Pipeline()
-			l.Number, l.Twin = p.Number, p.TwinNumber
+			l.Number, l.Twin, l.MTU = p.Number, p.TwinNumber, s.mtu(cmp.Or(int(s.links[name].FarMTU), p.MTU))
 			sw.Links[name] = l
 		case layout.Tenant:
-			sw.Ports[name] = pipeline.Port{Number: p.Number, Shared: p.Shared, Twin: p.TwinNumber, Screen: s.screen(p.Filtered)}
+			sw.Ports[name] = pipeline.Port{Number: p.Number, Shared: p.Shared, Twin: p.TwinNumber, Screen: s.screen(p.Filtered), MTU: s.mtu(p.MTU)}
 		}
 	}
 	if s.Handover {
 		sw.Handover = pipeline.Port{Number: layout.HandoverNumber, Screen: s.screen(s.HandoverFiltered)}
 	}
 	to, from := s.appliance()
+	sw.Waypoint.MTU = s.mtu(s.Ports[to].MTU)
 	if !s.Appliance || s.Ports[from].Filtered {
 		sw.Waypoint.Filter = s.filter(layout.WaypointNumber, s.Waypoint, s.waypoint)
 	}
@@ -72,7 +87,7 @@ func (s *site) pipeline() pipeline.Switch {
 	return sw
 }
 
-// need is something that a rule needs of the switch: a circuit's port, that port's ingress filter, or the waypoint.
+// need is something that a rule needs of the switch: a circuit's port, that port's ingress filter, a line's flows there, or the waypoint.
 type need struct {
 	kind needKind
 	port string
@@ -83,6 +98,7 @@ type needKind uint8
 const (
 	needsPort needKind = iota
 	needsScreen
+	needsLineFlows
 	needsWaypoint
 )
 
@@ -90,6 +106,9 @@ func needsOf(r *segment.Rule) (needs []need) {
 	if r.Ingress != nil {
 		if needs = append(needs, need{needsPort, r.Ingress.Port}); r.Screen != nil {
 			needs = append(needs, need{needsScreen, r.Ingress.Port})
+		}
+		if r.Screen != nil && !r.Payload.Prefix.IsValid() {
+			needs = append(needs, need{needsLineFlows, r.Ingress.Port})
 		}
 	}
 	if r.Filter != nil {
@@ -113,7 +132,9 @@ func (s *site) fault(n need, sw *pipeline.Switch) segment.Condition {
 		return segment.Condition{Kind: segment.PortMissing, Port: n.port}
 	case n.kind == needsPort && n.port != "" && !s.present[n.port]:
 		return segment.Condition{Kind: segment.PortDark, Port: n.port}
-	case n.kind == needsScreen && lost(port.Screen, s.ingress), n.kind == needsWaypoint && lost(sw.Waypoint.Filter, s.waypoint):
+	case n.kind == needsScreen && lost(port.Screen, s.ingress), n.kind == needsLineFlows && port.Screen.Port != 0 && s.linesShut:
+		return segment.Condition{Kind: segment.FilterLost, Port: cmp.Or(n.port, foreign.HandOver)}
+	case n.kind == needsWaypoint && lost(sw.Waypoint.Filter, s.waypoint):
 		return segment.Condition{Kind: segment.FilterLost}
 	case n.kind == needsWaypoint:
 		to, from := s.appliance()

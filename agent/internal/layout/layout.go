@@ -98,6 +98,8 @@ func TwinName(port string) string { return port + "-twin" }
 type Layout struct {
 	// Userspace says that ovs-vswitchd forwards the packets itself, and not the kernel.
 	Userspace bool
+	// TwoTags says that it reads two VLAN tags of a frame, and not one as by default.
+	TwoTags bool
 	// Operator is the name of the operator's bridge, and OperatorsPorts has the names of its ports.
 	Operator       string
 	OperatorsPorts map[openflow.PortNumber]string

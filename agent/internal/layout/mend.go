@@ -145,6 +145,9 @@ func (s *survey) mendPort(e *edit, i attached, bfd BFD) {
 	if a.Role == Link && i.MTU > 0 && max(i.MTU, i.MTURequest) < pipeline.LinkMTU {
 		columns["mtu_request"] = pipeline.LinkMTU
 	}
+	if (a.Role.Sends() || a.Role.Receives()) && i.MTU > 0 && max(i.MTU, i.MTURequest) < pipeline.ApplianceMTU {
+		columns["mtu_request"] = pipeline.ApplianceMTU
+	}
 	if want := bfd[i.Name]; bfd != nil && a.Role == Link && !maps.Equal(i.BFD, want) {
 		columns["bfd"] = ovsdb.TextMap(want)
 	}

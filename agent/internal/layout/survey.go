@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -17,7 +18,7 @@ const numberKey, patchKey = "cairn-number", "cairn-patch"
 
 // watched has the columns that a survey reads, by table.
 var watched = map[string][]string{
-	"Open_vSwitch": {"external_ids"},
+	"Open_vSwitch": {"other_config", "external_ids"},
 	"Bridge":       {"name", "ports", "datapath_type", "fail_mode", "other_config", "controller", "mirrors", "protocols", "stp_enable", "rstp_enable"},
 	"Port":         {"interfaces", "protected", "tag", "trunks", "cvlans", "vlan_mode", "other_config", "mac"},
 	"Interface":    {"name", "type", "options", "external_ids", "ofport", "ofport_request", "error", "mtu", "mtu_request", "link_resets", "bfd", "link_state", "cfm_fault", "mac_in_use"},
@@ -85,6 +86,9 @@ func (s *survey) sealed(name string) (attached, bool) {
 
 func (s *survey) layout() Layout {
 	l := Layout{Userspace: s.userspace(), Ports: map[string]Port{}, HandoverFiltered: s.record.HandoverFiltered, Appliance: s.record.Appliance}
+	if limit, err := strconv.Atoi(s.root.OtherConfig["vlan-limit"]); err == nil {
+		l.TwoTags = limit != 1
+	}
 	l.LastZone, l.Operator, l.OperatorsPorts = s.record.LastZone, s.record.Operator, map[openflow.PortNumber]string{}
 	l.Bridges = make(map[string]string, len(s.interfaces))
 	for name, i := range s.interfaces {

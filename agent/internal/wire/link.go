@@ -49,6 +49,8 @@ type Stance struct {
 	// Resting says that the agent has stopped in order.
 	Resting bool
 	Health  pipeline.Health
+	// FarMTU is that of the far port, if it is the lesser.
+	FarMTU uint16
 }
 
 // renewal is how far the neighbour has followed a new token.
@@ -82,6 +84,9 @@ func NewLink(runsBFD bool) *Link { return &Link{runsBFD: runsBFD} }
 func (l *Link) Stance() Stance {
 	s := l.stance
 	s.BFD = s.Open && l.runsBFD && l.far&frame.RefusesBFD == 0
+	if l.width.far < l.width.Own {
+		s.FarMTU = l.width.far
+	}
 	switch {
 	case s.Resting: // Nobody would take back what the agent says now.
 	case l.far&frame.AdmitsNone != 0:

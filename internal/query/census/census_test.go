@@ -130,6 +130,7 @@ func TestAServiceWithNoPathIsToldWhatIsInTheWay(t *testing.T) {
 		{2, fault(segment.NoRoom, "p1"), "no_room s2 p1"},
 		{1, fault(segment.GateShut, "p3"), "gate_shut s1 p3"},
 		{4, fault(segment.FilterLost, ""), "filter_lost s4 "},
+		{4, fault(segment.FilterLost, "tenant"), "not_laid s0 "}, // That is its ingress filter.
 		{4, fault(segment.ApplianceCutOff, "box"), "appliance_down s4 box"},
 		{0, fault(segment.PortMissing, ""), "no_hand_over s0 "},
 		{3, fault(segment.TableFull, ""), "table_full s3 "},

@@ -103,8 +103,9 @@ func (f *Fabric) note(sw ident.Switch, item segment.Item, date int64, has bool) 
 	}
 }
 
+// stopsFilter reports whether a fault is the waypoint's.
 func stopsFilter(c segment.Condition) bool {
-	return c.Kind == segment.ApplianceCutOff || c.Kind == segment.FilterLost
+	return c.Kind == segment.ApplianceCutOff || c == segment.Condition{Kind: segment.FilterLost}
 }
 
 func (f *Fabric) noteFault(sw ident.Switch, c segment.Condition, has bool) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
@@ -159,6 +160,7 @@ func (f *Fabric) Assess(s *plan.Service, c *Course, outcome func(crossing int) *
 		found.stop(c.Unlaid, s.From, "")
 		return found, false
 	}
+	f.blamePort(&found, segment.FilterLost, s.From, cmp.Or(s.In.Port, foreign.HandOver))
 	delivered = f.follow(&found, c, outcome)
 	f.blameCapacity(&found, s, c, Finding{State: Carrying, Why: NotRaised})
 	if end := c.Stops[len(c.Stops)-1].Switch; delivered && end != s.To {
@@ -185,7 +187,7 @@ func (f *Fabric) Assess(s *plan.Service, c *Course, outcome func(crossing int) *
 
 func (f *Fabric) follow(found *Finding, c *Course, outcome func(int) *Outcome) (delivered bool) {
 	next := 0
-	for i, stop := range c.Stops {
+	for _, stop := range c.Stops {
 		if stop.Fault == MissingRule {
 			f.blameStop(found, stop.Switch)
 			found.stop(MissingRule, stop.Switch, "")
@@ -193,8 +195,6 @@ func (f *Fabric) follow(found *Finding, c *Course, outcome func(int) *Outcome) (
 		}
 		if stop.Filter {
 			f.blameWaypoint(found, stop.Switch)
-		} else if i == 0 && f.Has(stop.Switch, segment.FilterLost, "") {
-			found.stop(FilterLost, stop.Switch, "")
 		}
 		if stop.Fault == Rewired {
 			found.stop(Rewired, stop.Switch, "")

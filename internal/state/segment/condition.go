@@ -26,7 +26,8 @@ const (
 	PortDark
 	// ApplianceCutOff says that the port to or from the waypoint's appliance is missing or dark.
 	ApplianceCutOff
-	// FilterLost says that a filter lacks its flows, so that its packets are dropped. It has no port.
+	// FilterLost says that a filter lacks its flows, so that its packets are dropped. With no port it is the waypoint's. Otherwise it is the
+	// ingress filter, and the port is one that it serves, or cairn-handover.
 	FilterLost
 	// ForeignFlows says that another program has written flows in Cairn's bridge within the last minute. The agent has undone them. It has no port.
 	ForeignFlows

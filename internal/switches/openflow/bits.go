@@ -114,14 +114,14 @@ func TaggedWithin(vlan uint16, length int) Field {
 	return Masked(vlanVID, 2, uint64(vlan|tagPresent), (1<<(length+1)-1)<<(numberBits-length))
 }
 
-// TagPriority is the condition that a frame's tag have a priority. It presupposes [InVLAN].
-func TagPriority(priority uint8) Field { return Exactly(vlanPCP, priority) }
-
-// PushVLAN adds a tag outside any that the frame has.
-func PushVLAN(vlan uint16) []Action {
+// PushTag adds a tag of 802.1Q outside any that the frame has.
+func PushTag() Action {
 	const dot1Q uint16 = 0x8100
-	return []Action{{item(actionPushVLAN, pack(dot1Q))}, SetField(InVLAN(vlan))}
+	return Action{item(actionPushVLAN, pack(dot1Q))}
 }
+
+// PushVLAN is PushTag, and gives the tag a number.
+func PushVLAN(vlan uint16) []Action { return []Action{PushTag(), SetField(InVLAN(vlan))} }
 
 // The Ethernet types that have fields of their own.
 const (

@@ -156,6 +156,17 @@ func (m Match) Number(id FieldID) (uint64, bool) {
 	return f.Number()
 }
 
+// Bits returns what the match asks of a field of at most 8 bytes. The mask is 0 if it lacks the field.
+func (m Match) Bits(id FieldID) (value, mask uint64) {
+	f, has := m.Find(id)
+	if value, exact := f.Number(); exact || !has {
+		return value, 1<<(8*len(f.Data)) - 1
+	}
+	value, _ = Field{Data: f.Data[:len(f.Data)/2]}.Number()
+	mask, _ = Field{Data: f.Data[len(f.Data)/2:]}.Number()
+	return value, mask
+}
+
 const extensibleMatch = 1
 
 func (m Match) encode() []byte {

@@ -46,7 +46,7 @@ func Compile(sw Switch) (Program, error) {
 
 // Compiler gives what [Compile] does in parts, so that a change costs only the parts that it touches:
 //
-//   - [Compiler.Base] and [Compiler.Parts] depend on the ports, the adjacencies and their members.
+//   - [Compiler.Base] and [Compiler.Parts] depend on the ports, which of them are mixed, the adjacencies and their members.
 //   - [Compiler.RuleFlows] depends on the rule, its tickets, the ports of its circuits and filters, and the claims within its own.
 //     So the compiler still serves for a rule whose Send or Deliver has changed since it was made.
 //   - [BackupFlow] depends on the backup alone.
@@ -78,12 +78,12 @@ type Part struct {
 
 // Parts returns the flows of the switch with no rules and no backups.
 func (c *Compiler) Parts() []Part {
-	return slices.Concat([]Part{{Flows: slices.Concat(fixedFlows, c.patchFlows())}}, c.portParts(), c.adjacencyParts())
+	return slices.Concat([]Part{{Flows: slices.Concat(fixedFlows, c.patchFlows(), c.sw.Waypoint.flows(c.sw.Tickets.Secret))}}, c.portParts(), c.adjacencyParts())
 }
 
 // Base returns the groups and the meters, with no flows.
 func (c *Compiler) Base() Program {
-	p := Program{Groups: []openflow.Group{hashing()}}
+	p := Program{Groups: []openflow.Group{hashing(), rereading()}}
 	for _, name := range slices.Sorted(maps.Keys(c.sw.Links)) {
 		p.Meters = append(p.Meters, c.sw.Links[name].meter())
 	}
@@ -92,7 +92,7 @@ func (c *Compiler) Base() Program {
 }
 
 // fixedFlows are the same at every switch.
-var fixedFlows = slices.Concat(twinFlows(), inspectFlows(), judgedFlows(), untaggedFlows(), legibleFlows(), freshFlows(), readFlows(), codeFlows(), deadEndFlows(), []openflow.Flow{probeFlow()})
+var fixedFlows = slices.Concat(twinFlows(), inspectFlows(), firstFlows(), rereadFlows(), judgedFlows(), untaggedFlows(), legibleFlows(), freshFlows(), readFlows(), codeFlows(), deadEndFlows(), []openflow.Flow{probeFlow()})
 
 // checkPorts makes sure that no frame can be taken in two roles.
 func (sw *Switch) checkPorts() (err error) {

@@ -28,8 +28,8 @@ var (
 		port   openflow.Bits
 		id     openflow.FieldID
 	}{{tcp, openflow.TCPDstBits, openflow.TCPDst}, {udp, openflow.UDPDstBits, openflow.UDPDst}, {sctp, openflow.SCTPDstBits, openflow.SCTPDst}}
-	// portless are the others whose fragments pass: IPv4, IPv6, GRE, ESP, OSPF, PIM and L2TP.
-	portless = []uint8{4, 41, 47, 50, 89, 103, 115}
+	// unfinished are the protocols that a first fragment may show if it ends within its IP headers: none, and IPv6's extensions.
+	unfinished = map[uint16][]uint64{openflow.TypeIPv4: {0}, openflow.TypeIPv6: {0, 43, 44, 51, 59, 60}}
 	// icmpOf has each version's. A bridge hides its type and code as it does ports.
 	icmpOf = map[uint16]uint8{openflow.TypeIPv4: icmp, openflow.TypeIPv6: icmpv6}
 )
@@ -40,38 +40,58 @@ func firstOf(version uint16, protocol uint8) match {
 	return part(version, openflow.FirstFragment).With(openflow.Exactly(openflow.IPProtocol, protocol))
 }
 
-// notIPFlows do something with every frame that has no IP packet.
-func notIPFlows(s Stage, do ...openflow.Action) (flows []openflow.Flow) {
-	for _, other := range allBut(ethType, uint64(openflow.TypeIPv4), uint64(openflow.TypeIPv6)) {
+// notIPFlows do something with every frame that has no IP packet, and none of some other types.
+func notIPFlows(s Stage, nor []uint64, do ...openflow.Action) (flows []openflow.Flow) {
+	types := append([]uint64{uint64(openflow.TypeIPv4), uint64(openflow.TypeIPv6)}, nor...)
+	for _, other := range allBut(ethType, slices.Sorted(slices.Values(types))...) {
 		flows = append(flows, s.permit(match{other}, do...))
 	}
 	return flows
 }
 
+// show has a stage look at some bits, after some more actions.
+func show(b openflow.Bits, to Stage, first ...openflow.Action) actions {
+	return slices.Concat(actions{shown.Load(0), b.MoveTo(shown)}, first, actions{to.next()})
+}
+
+func leaveMarked(asSeen uint64) actions {
+	return append(actions{seen.Load(asSeen)}, leaveByOutPort()...)
+}
+
 // inspectFlows hand a filter only what its rules on ports can judge. A first fragment that is cut short shows the port 0,
 // and a packet that is shorter than its IP headers say shows no protocol, and may not even show that it is a fragment.
 func inspectFlows() []openflow.Flow {
-	flows := notIPFlows(Inspect, leaveByOutPort()...)
+	flows := notIPFlows(Inspect, wrappers, leaveByOutPort()...)
+	for _, kind := range wrappers {
+		flows = append(flows, Inspect.permit(match{ethType.Is(kind)}, append(actions{wrapped.Load(1), waiting.Load(1)}, leaveByOutPort()...)...))
+	}
 	for _, notZero := range allBut(shown, 0) {
 		flows = append(flows, Visible.permit(match{notZero}, leaveByOutPort()...))
 	}
-	mustShow := func(b openflow.Bits, first ...openflow.Action) actions {
-		return slices.Concat(actions{shown.Load(0), b.MoveTo(shown)}, first, actions{Visible.next()})
-	}
 	for _, version := range versions {
 		isIP := ethType.Is(uint64(version))
-		fragment := func(m match, do ...openflow.Action) {
-			flows = append(flows, Inspect.permit(append(m, isIP, takesFragments.Is(1)), do...))
+		flows = append(flows,
+			Inspect.permit(part(version, openflow.WholeDatagram).With(isIP), show(openflow.IPProtocolBits, Visible)...),
+			Inspect.permit(append(part(version, openflow.LaterFragment), isIP, takesFragments.Is(1)), leaveMarked(0)...),
+			Inspect.permit(append(part(version, openflow.FirstFragment), isIP, takesFragments.Is(1)), show(openflow.IPProtocolBits, First)...))
+	}
+	return flows
+}
+
+func firstFlows() (flows []openflow.Flow) {
+	protocol := shown.Low(openflow.IPProtocolBits.Len())
+	for _, version := range versions {
+		special := slices.Clone(unfinished[version])
+		take := func(number uint8, do actions) {
+			special, flows = append(special, uint64(number)), append(flows, First.permit(firstOf(version, number).With(protocol.Is(uint64(number))), do...))
 		}
-		marked := func(as uint64) actions { return append(actions{seen.Load(as)}, leaveByOutPort()...) }
-		flows = append(flows, Inspect.permit(part(version, openflow.WholeDatagram).With(isIP), mustShow(openflow.IPProtocolBits)...))
-		fragment(part(version, openflow.LaterFragment), marked(0)...)
-		fragment(firstOf(version, icmpOf[version]), marked(0)...)
+		take(icmpOf[version], leaveMarked(0))
 		for _, p := range ported {
-			fragment(firstOf(version, p.number), mustShow(p.port, seen.Load(0), p.port.Low(1).MoveTo(oddPort), p.port.Low(1).Load(1))...)
+			take(p.number, show(p.port, Visible, seen.Load(0), p.port.Low(1).MoveTo(oddPort), p.port.Low(1).Load(1)))
 		}
-		for _, protocol := range portless {
-			fragment(firstOf(version, protocol), marked(1)...)
+		slices.Sort(special)
+		for _, portless := range allBut(protocol, special...) {
+			flows = append(flows, First.permit(match{ofType(version), portless}, leaveMarked(1)...))
 		}
 	}
 	return flows
@@ -79,7 +99,7 @@ func inspectFlows() []openflow.Flow {
 
 // judgedFlows take back what a filter has passed, but for a first fragment whose ports it has not seen.
 func judgedFlows() []openflow.Flow {
-	flows := notIPFlows(Judged, Claim.next())
+	flows := notIPFlows(Judged, nil, Claim.next())
 	take := func(version uint16, m match) {
 		flows = append(flows, Judged.permit(m.With(ethType.Is(uint64(version))), Claim.next()))
 	}
@@ -96,9 +116,9 @@ func judgedFlows() []openflow.Flow {
 // FilterFlows are Cairn's in a filter's bridge. Each hands a first fragment on to the operator's, and losing one only loses those.
 var FilterFlows = filterFlows()
 
-// IsFilterFlow reports whether a flow is just one of those.
+// IsFilterFlow reports whether a flow is just one of those, or one for lines.
 func IsFilterFlow(f openflow.Flow) bool {
-	return f.Cookie == cookie && slices.ContainsFunc(FilterFlows, f.Equal)
+	return IsLineFlow(f) || f.Cookie == cookie && slices.ContainsFunc(FilterFlows, f.Equal)
 }
 
 func filterFlows() (flows []openflow.Flow) {

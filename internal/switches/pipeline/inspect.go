@@ -10,7 +10,7 @@ import (
 )
 
 // A filter and an appliance get a packet with its [Ticket], and it goes on only if it comes back with it. In a filter the ticket is
-// the packet's mark, and on the way to an appliance a VLAN tag outside any others, so a line's frame stays as it is.
+// the packet's mark, and on the way to an appliance a VLAN tag outside any others.
 // An IP packet's Ethernet header is Cairn's own. There the ticket is also the destination address, and the packet must still be
 // bound for the service's prefix, so one slip of the filter's cannot give it to another tenant.
 var (
@@ -54,7 +54,7 @@ func (s stop) forIP(t Ticket, p segment.Payload, in *segment.Inspection) stop {
 	return stop{slices.Insert(s.there, 0, openflow.SetField(address)), slices.Concat(s.back, match{address}, packet), s.then}
 }
 
-func (f Filter) stop(t Ticket) (stop, error) {
+func (f Filter) stop(t Ticket, p segment.Payload) (stop, error) {
 	if f.Shut {
 		return stop{}, errors.New("the filter has a group, a learn, or a ct outside the tenants' zones")
 	}
@@ -62,29 +62,21 @@ func (f Filter) stop(t Ticket) (stop, error) {
 	if f.Fragments {
 		fragments = 1
 	}
-	mark := ZoneBits.Into(uint64(t.Zone)) | stepInMark.Into(uint64(t.Step))
-	return stop{
-		there: actions{
-			openflow.MarkBits.Load(mark), entropy.MoveTo(markedEntropy),
-			openflow.EthTypeBits.MoveTo(ethType), takesFragments.Load(fragments), outPort.Load(uint64(f.Port)), Inspect.next(),
-		},
-		back: match{from(f.Port), openflow.Masked(openflow.Mark, 4, mark, ZoneBits.Mask()|stepInMark.Mask())},
-		then: actions{openflow.MarkBits.Load(0)},
-	}, nil
-}
-
-func (w Waypoint) applianceStop(t Ticket, p segment.Payload) (stop, error) {
-	vlan, has := t.VLAN()
-	if !has {
-		return stop{}, errors.New("the appliance has no VLAN left for another tenant")
-	}
-	const priorityShift, present = 13, 1 << 12
-	var priority uint8
+	mark, checked := ZoneBits.Into(uint64(t.Zone))|stepInMark.Into(uint64(t.Step)), ZoneBits.Mask()|stepInMark.Mask()
+	var more actions
+	then := actions{openflow.MarkBits.Load(0)}
 	if !p.Prefix.IsValid() {
-		priority = uint8(t.Step)
+		mark, checked = t.lineMark(), checked&^keptSource.Mask()
+		if t.atScreen() {
+			more = actions{waiting.Load(1), changedSource.MoveTo(keptSource), changedSource.Load(notAPorts)}
+			then = slices.Insert(then, 0, keptSource.MoveTo(changedSource))
+		}
 	}
 	return stop{
-		there: slices.Concat(openflow.PushVLAN(uint16(vlan)), actions{openflow.SetField(openflow.TagPriority(priority))}, leave(w.ToAppliance)),
-		back:  match{from(w.FromAppliance), applianceTag.Is(uint64(priority)<<priorityShift | present | uint64(vlan))},
+		there: slices.Concat(actions{openflow.MarkBits.Load(mark)}, more, actions{
+			entropy.MoveTo(markedEntropy), openflow.EthTypeBits.MoveTo(ethType), takesFragments.Load(fragments), outPort.Load(uint64(f.Port)), Inspect.next(),
+		}),
+		back: match{from(f.Port), openflow.Masked(openflow.Mark, 4, mark, checked)},
+		then: then,
 	}, nil
 }

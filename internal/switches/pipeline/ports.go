@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
@@ -69,8 +68,9 @@ func (l Link) flows() []openflow.Flow {
 		return flows
 	}
 
-	stamp := append(actions{openflow.SetField(openflow.Exactly(openflow.EthSrc, l.Stamp))}, leave(l.Number)...)
-	flows = append(flows, Send.permit(match{outPort.Is(uint64(l.Number))}, stamp...))
+	stamp := openflow.SetField(openflow.Exactly(openflow.EthSrc, l.Stamp))
+	flows = append(flows, Send.permit(match{outPort.Is(uint64(l.Number))}, slices.Insert(l.MTU.leave(l.Number, false), 0, stamp)...))
+	flows = append(flows, l.MTU.linkFlows(l.Number)...)
 	for i, token := range l.Admit {
 		if slices.Contains(l.Admit[:i], token) {
 			continue
@@ -80,7 +80,7 @@ func (l Link) flows() []openflow.Flow {
 			Sort.permit(sorted(openflow.TypeNSH, isMarked).With(hasToken), nextHop()...),
 			Sort.permit(sorted(openflow.TypeMPLS, isMarked).With(hasToken), nextHop()...),
 			Sort.permit(sorted(LinkFrameType, openflow.Exactly(openflow.EthDst, EchoAddress)).With(hasToken),
-				append(actions{openflow.SetField(openflow.Exactly(openflow.EthDst, LinkFrameAddress))}, stamp...)...))
+				append(actions{openflow.SetField(openflow.Exactly(openflow.EthDst, LinkFrameAddress)), stamp}, leave(l.Number)...)...))
 	}
 	return flows
 }
@@ -95,36 +95,6 @@ func twinFlows() (flows []openflow.Flow) {
 	}
 	return flows
 }
-
-func (p Port) flows() (flows []openflow.Flow) {
-	if len(p.Shared) == 0 {
-		return []openflow.Flow{Admit.permit(match{from(p.Number)}, openflow.ToGroup(hashGroup))}
-	}
-	take := func(vlans openflow.Field) {
-		flows = append(flows, Admit.permit(match{from(p.Number), vlans}, openflow.ToGroup(hashGroup)))
-	}
-	if !slices.Contains(p.Shared, segment.Untagged) {
-		take(openflow.InVLAN(0))
-	}
-	var tags []span
-	for _, vlan := range slices.Compact(slices.Sorted(slices.Values(p.Shared))) {
-		if vlan >= segment.WholePort {
-			continue
-		}
-		if vlan != segment.Untagged {
-			tags = append(tags, spanOf(uint64(vlan), vlanBits))
-		}
-		if in := openflow.InVLAN(uint16(vlan)); p.Twin != 0 {
-			flows = append(flows, Admit.permit(match{from(p.Number), in}, leave(p.Twin)...), Admit.permit(match{from(p.Twin), in}, leave(p.Number)...))
-		}
-	}
-	for s := range (span{}).less(tags) {
-		take(openflow.TaggedWithin(uint16(s.value(vlanBits)), s.length))
-	}
-	return flows
-}
-
-const vlanBits = 12
 
 // link returns the one with a name. It admits nothing if the table has shut it.
 func (c *Compiler) link(name string) Link {
@@ -143,24 +113,20 @@ func (c *Compiler) portParts() (parts []Part) {
 		parts = append(parts, Part{[]string{name}, c.link(name).flows()})
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.sw.Ports)) {
-		parts = append(parts, Part{[]string{name}, c.sw.Ports[name].flows()})
+		p := c.sw.Ports[name]
+		parts = append(parts, Part{[]string{name}, append(p.admitFlows(c.checksTags(name)), p.MTU.edgeFlows(p.Number)...)})
 	}
 	return parts
 }
 
-// patchFlows take packets from the hand-over, the appliance and the filters.
+// patchFlows take packets from the hand-over and the filters.
 func (c *Compiler) patchFlows() (flows []openflow.Flow) {
 	filters := []openflow.PortNumber{c.sw.Waypoint.Filter.Port, c.sw.Handover.Screen.Port}
 	for _, p := range c.sw.Ports {
 		filters = append(filters, p.Screen.Port)
 	}
 	if n := c.sw.Handover.Number; n != 0 {
-		flows = append(flows, Admit.permit(match{from(n), delivered.Is(0)}, openflow.ToGroup(hashGroup)))
-	}
-	if n := c.sw.Waypoint.FromAppliance; n != 0 {
-		// The datapath reads the frame anew after the hash. With the tag off by then, a filter sees the frame as it would with no appliance.
-		flows = append(flows, Admit.permit(match{from(n), openflow.TaggedWithin(0, 0)},
-			openflow.TagBits.MoveTo(applianceTag), openflow.PopVLAN(), openflow.ToGroup(hashGroup)))
+		flows = c.sw.Handover.admitFlows(c.checksTags(""), delivered.Is(0))
 	}
 	for _, n := range slices.Compact(slices.Sorted(slices.Values(filters))) {
 		if n != 0 {

@@ -101,19 +101,20 @@ func (d *dice) state() Switch {
 	sw := Switch{
 		Table:       segment.Table{Rules: some(d, 60, d.rule), Backups: some(d, 20, d.backup), Nested: some(d, 10, d.claim)},
 		Adjacencies: map[segment.Adjacency][]string{}, Links: map[string]Link{}, Ports: map[string]Port{},
-		Handover: Port{Number: d.portOrNone(), Screen: screen}, Waypoint: Waypoint{Filter: filter()},
+		Handover: Port{Number: d.portOrNone(), Screen: screen}, Waypoint: Waypoint{Filter: filter(), MTU: oneOf[MTU](d, 0, ApplianceMTU)},
 	}
 	if sw.Waypoint.ToAppliance = d.portOrNone(); sw.Waypoint.ToAppliance != 0 {
 		sw.Waypoint.FromAppliance = oneOf(d, sw.Waypoint.ToAppliance, d.port())
 	}
 	for i := range 5 {
-		sw.Links[fmt.Sprint("l", i)] = Link{Number: d.port(), Admit: some(d, 3, d.token), Stamp: d.token(), Health: oneOf(d, Watched, Watched, Up, Down), Twin: d.portOrNone()}
+		sw.Links[fmt.Sprint("l", i)] = Link{Number: d.port(), Admit: some(d, 3, d.token), Stamp: d.token(), Health: oneOf(d, Watched, Watched, Up, Down), Twin: d.portOrNone(), MTU: oneOf[MTU](d, 0, LinkMTU)}
 		sw.Adjacencies[d.adjacency()] = some(d, 4, linkName)
 	}
 	for i := range 3 {
-		sw.Ports[fmt.Sprint("p", i)] = Port{Number: d.port(), Shared: some(d, i, d.vlan), Twin: d.portOrNone(), Screen: oneOf(d, screen, filter())}
+		sw.Ports[fmt.Sprint("p", i)] = Port{Number: d.port(), Shared: some(d, i, d.vlan), Twin: d.portOrNone(), Screen: oneOf(d, screen, filter()), MTU: oneOf[MTU](d, 0, 1500)}
 	}
 	sw.Table.Members = some(d, 2, func() segment.Members { return segment.Members{Adjacency: d.adjacency(), Ports: some(d, 3, linkName)} })
 	sw.Tickets, _ = sw.Tickets.For(sw.Table.Rules)
+	sw.Mixed, sw.TellsTags, sw.Tickets.Secret = MixedPorts(sw.Table.Rules, sw.Ports), d.IntN(4) > 0, d.Uint64()
 	return sw
 }

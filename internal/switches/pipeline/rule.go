@@ -26,12 +26,15 @@ type value struct {
 }
 
 // pass hands the packet to a new flow in another stage, which knows it by a match and by those values.
-func (c *chain) pass(to Stage, m match, values ...value) {
+func (c *chain) pass(to Stage, m match, values ...value) { c.passBy(to, to, m, values...) }
+
+// passBy is pass, by way of a stage that leads there.
+func (c *chain) passBy(way, to Stage, m match, values ...value) {
 	for _, v := range values {
 		c.do(v.in.Load(v.is))
 		m = m.With(v.in.Is(v.is))
 	}
-	c.do(to.next())
+	c.do(way.next())
 	c.done, c.open = append(c.done, c.open), to.permit(m)
 }
 
@@ -89,10 +92,14 @@ func (c *Compiler) enter(ch *chain, r *segment.Rule) error {
 		return err
 	}
 	var tag match
-	if vlan := claim.Circuit.VLAN; vlan != segment.WholePort {
+	vlan, prefix := claim.Circuit.VLAN, claim.Payload.Prefix
+	switch {
+	case vlan == segment.Untagged && prefix.IsValid():
+		tag = match{openflow.InNoVLAN()}
+	case vlan != segment.WholePort:
 		tag = match{openflow.InVLAN(uint16(vlan))}
 	}
-	circuit, prefix := tag.With(from(port.Number)), claim.Payload.Prefix
+	circuit := tag.With(from(port.Number))
 	if prefix.IsValid() {
 		for piece := range c.claims.pieces(claim) {
 			ch.done = append(ch.done, Claim.permit(slices.Concat(circuit, openflow.BoundFor(piece)),
@@ -109,12 +116,15 @@ func (c *Compiler) enter(ch *chain, r *segment.Rule) error {
 
 	if r.Screen != nil && port.Screen.Port != 0 {
 		t, err := c.ticket(r, true)
-		s, shut := port.Screen.stop(t)
+		s, shut := port.Screen.stop(t, r.Payload)
 		if err = cmp.Or(err, shut); err != nil {
 			return err
 		}
 		if s.back = append(s.back, tag...); prefix.IsValid() {
 			ch.do(openflow.SetField(openflow.Exactly(openflow.EthSrc, SourceAtFilter(claim.Circuit.Port))))
+			if vlan == segment.Untagged {
+				ch.do(openflow.Retag(0)...)
+			}
 		}
 		ch.visit(s.forIP(t, r.Payload, r.Screen))
 	}
@@ -123,8 +133,12 @@ func (c *Compiler) enter(ch *chain, r *segment.Rule) error {
 		if ch.do(openflow.Retag(0)...); r.Send == nil || r.Filter != nil {
 			ch.do(openflow.Decap(openflow.NextHeader), openflow.Encap(openflow.Ethernet))
 		}
-	} else if isTag(claim.Circuit.VLAN) {
-		ch.do(openflow.PopVLAN())
+	} else if isTag(vlan) {
+		if ch.do(openflow.PopVLAN()); r.Filter != nil {
+			// The waypoint has to see behind the tag that was next.
+			ch.do(openflow.EthTypeBits.MoveTo(ethType), progress.Load(forWaypoint))
+			ch.passBy(Reread, Start, nil, value{takenAs, asUntaggedLine}, value{outPort, uint64(port.Number)}, value{shown, uint64(vlan)})
+		}
 	}
 	return nil
 }
@@ -186,7 +200,7 @@ func (c *Compiler) inspect(ch *chain, r *segment.Rule) error {
 		ch.visit(s.forIP(t, r.Payload, r.Filter))
 	}
 	if w.Filter.Port != 0 {
-		s, err := w.Filter.stop(t)
+		s, err := w.Filter.stop(t, r.Payload)
 		if err != nil {
 			return err
 		}
@@ -226,10 +240,13 @@ func (c *Compiler) deliver(ch *chain, r *segment.Rule) error {
 	case isTag(at.VLAN):
 		ch.do(openflow.PushVLAN(uint16(at.VLAN))...)
 	case at.VLAN == segment.Untagged:
-		ch.do(openflow.EthTypeBits.MoveTo(ethType), outPort.Load(uint64(port.Number)), Untagged.next())
+		ch.do(append(port.MTU.measure(false), openflow.EthTypeBits.MoveTo(ethType), outPort.Load(uint64(port.Number)), Untagged.next())...)
+		return nil
+	default: // No other tenant's frames leave by a whole port.
+		ch.do(leave(port.Number)...)
 		return nil
 	}
-	ch.do(leave(port.Number)...)
+	ch.do(port.MTU.leave(port.Number, isTag(at.VLAN))...)
 	return nil
 }
 
@@ -253,9 +270,8 @@ func freshFlows() (flows []openflow.Flow) {
 
 // untaggedFlows keep a customer's own tag from naming another tenant's VLAN. A tag that the bridge has not parsed shows as the frame's type.
 func untaggedFlows() (flows []openflow.Flow) {
-	const dot1Q, dot1AD = 0x8100, 0x88a8
 	for _, other := range allBut(ethType, dot1Q, dot1AD) {
-		flows = append(flows, Untagged.permit(match{other, openflow.InVLAN(0)}, leaveByOutPort()...))
+		flows = append(flows, Untagged.permit(match{other, openflow.InVLAN(0), tooLarge.Is(0)}, leaveByOutPort()...))
 	}
 	return flows
 }

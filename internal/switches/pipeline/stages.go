@@ -22,6 +22,12 @@ const (
 	Fresh
 	Legible
 	Judged
+	First
+	Fit
+	Reread
+	Dot1Q
+	Bare
+	Mask
 )
 
 // Stages has the name and the job of every table, by its number.
@@ -41,6 +47,12 @@ var Stages = [...]struct{ Name, Job string }{
 	Fresh:    {"Fresh", "Passes an IP packet on to Start, unless a service has delivered it and a LAN has flooded it back."},
 	Legible:  {"Legible", "Passes an IP packet from Claim to Fresh, unless it shows no protocol. The bridge may then have misread its destination too."},
 	Judged:   {"Judged", "Passes what a filter gave back on to Claim, unless it is a first fragment whose ports the filter did not see."},
+	First:    {"First", "Hands a datagram's first fragment to a filter, unless it lacks the headers that the filter needs."},
+	Fit:      {"Fit", "Sends a frame, unless it is too large for its port. In user space such a frame would cost others theirs."},
+	Reread:   {"Reread", "Has a frame's headers read anew, for a waypoint once its circuit's tag is off, or for Dot1Q."},
+	Dot1Q:    {"Dot1Q", "Takes a tagged frame from a port that also has untagged traffic, unless its tag is one of 802.1ad."},
+	Bare:     {"Bare", "Takes a priority tag off a line's frame that is bound for an appliance, and drops one that has another tag behind that."},
+	Mask:     {"Mask", "Scrambles the addresses of a line's frame for an appliance, and restores them when it is back."},
 }
 
 func (s Stage) String() string { return Stages[s].Name }
@@ -74,8 +86,12 @@ var (
 	shown          = openflow.Register(7).Low(16)
 	// These name the leg by which a line's frame has arrived.
 	legName, tagLow, tagHigh = openflow.Register(9), openflow.Register(10), openflow.Register(11).Low(16)
-	// applianceTag is the one that a frame bore when the appliance gave it back.
+	// applianceTag is the one that a frame is to bear at the appliance, or that it bore when that gave it back.
 	applianceTag = openflow.Register(12).Low(16)
+	// progress says which flows of [Reread], [Bare] or [Mask] a frame is to meet, and returning says that it comes from the appliance.
+	progress, returning = openflow.Register(13).Low(4), openflow.Register(14).Low(1)
+	// tooLarge is what [Fit] looks at.
+	tooLarge = openflow.Register(15).Low(1)
 
 	// These are never matched.
 
@@ -87,8 +103,8 @@ var (
 	lastResort = openflow.Register(8).Run(16, 16)
 )
 
-// The values of takenAs for a line's frame, at its ingress and at the end of a leg.
-const asLine, asArrivedLine = 0xfe, 0xff
+// The values of takenAs for a line's frame, once it has lost its circuit's tag, at its ingress, and at the end of a leg.
+const asUntaggedLine, asLine, asArrivedLine = 0xfd, 0xfe, 0xff
 
 // leave sends the packet out of a port. Every port is protected, and only a packet with no in-port gets past that.
 func leave(port openflow.PortNumber) actions {

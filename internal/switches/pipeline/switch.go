@@ -26,6 +26,11 @@ type Switch struct {
 	Waypoint Waypoint
 	// Tickets are what [Tickets.For] last returned for the table's rules.
 	Tickets Tickets
+	// Mixed is what [MixedPorts] last returned for them.
+	Mixed map[string]bool
+	// TellsTags says that the bridge can tell a tag of 802.1Q from one of 802.1ad. It cannot if it reads two tags of a frame, nor on
+	// the kernel's datapath, whose cache takes one type of inner tag for the other.
+	TellsTags bool
 }
 
 // Link is a port that leads to another of Cairn's switches.
@@ -41,6 +46,7 @@ type Link struct {
 	Twin openflow.PortNumber
 	// Note is kept with the link's flow in [Admit], for the agent's next run.
 	Note []byte
+	MTU  MTU
 }
 
 // Token is a secret that the two ends of a link share.
@@ -67,6 +73,7 @@ type Port struct {
 	Twin   openflow.PortNumber
 	// Screen is the ingress filter, if the port has one. Ports may share its patch port, but not with the waypoint.
 	Screen Filter
+	MTU    MTU
 }
 
 // Filter is a patch port to a bridge of the operator's flows, which pass a packet by sending it back.
@@ -85,7 +92,9 @@ type Filter struct {
 type Waypoint struct {
 	// The appliance is a transparent one. These may be the same port.
 	ToAppliance, FromAppliance openflow.PortNumber
-	Filter                     Filter
+	// MTU is that of ToAppliance.
+	MTU    MTU
+	Filter Filter
 }
 
 // Program is all that a bridge is to hold.

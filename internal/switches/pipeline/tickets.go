@@ -30,6 +30,8 @@ type Tickets struct {
 	Latest map[Tenancy]Ticket
 	// These are the numbers of the zones that were given out last.
 	LastWaypoint, LastScreen uint16
+	// Secret is a random number, by which [Mask] scrambles addresses. The driver draws it once.
+	Secret uint64
 }
 
 // The zones below 32768 are left to the operator. Cairn's are numbered from 1, above one of two bases.
@@ -40,6 +42,8 @@ const (
 
 	// At an appliance a line's step is the tag's priority, which is 0 for IP packets.
 	stepBits, lastLineStep = 13, 7
+	// In a mark, the values above lastStep are those of lines.
+	lastStep = 1<<stepBits - 1<<lineBits - 1
 )
 
 func visitOf(r *segment.Rule, screen bool) (v Visit, visits bool) {
@@ -56,7 +60,7 @@ func visitOf(r *segment.Rule, screen bool) (v Visit, visits bool) {
 // For returns the tickets for a switch's rules, and the zones that have a new tenant. A rule keeps the ticket that it has.
 // Numbers are given out in turn, so one that was given up rests for as long as it can: a packet may still bear it.
 func (t Tickets) For(rules []segment.Rule) (next Tickets, fresh []uint16) {
-	next = Tickets{map[Visit]Ticket{}, map[Tenancy]Ticket{}, t.LastWaypoint, t.LastScreen}
+	next = Tickets{map[Visit]Ticket{}, map[Tenancy]Ticket{}, t.LastWaypoint, t.LastScreen, t.Secret}
 	zones, taken := map[uint16]bool{}, map[Ticket]bool{}
 	for _, latest := range t.Latest {
 		zones[latest.Zone] = true
@@ -81,7 +85,7 @@ func (t Tickets) For(rules []segment.Rule) (next Tickets, fresh []uint16) {
 				zones[latest.Zone], fresh = true, append(fresh, latest.Zone)
 			}
 			ticket, held := t.Held[v]
-			if !held {
+			if !held || ticket.Step > lastStep {
 				if ticket, held = latest.newStep(v.Payload, taken); held {
 					latest, taken[ticket] = ticket, true
 				}
@@ -113,7 +117,7 @@ func (t *Tickets) newZone(screen bool, taken map[uint16]bool) (zone uint16, foun
 func (t Ticket) newStep(p segment.Payload, taken map[Ticket]bool) (_ Ticket, found bool) {
 	first, last := uint16(1), uint16(lastLineStep)
 	if p.Prefix.IsValid() {
-		first, last = lastLineStep+1, 1<<stepBits-1
+		first, last = lastLineStep+1, lastStep
 	}
 	for range last - first + 1 {
 		if t.Step++; t.Step < first || t.Step > last {
@@ -125,6 +129,8 @@ func (t Ticket) newStep(p segment.Payload, taken map[Ticket]bool) (_ Ticket, fou
 	}
 	return t, false
 }
+
+func (t Ticket) atScreen() bool { return t.Zone >= screenZones }
 
 // VLAN returns the tenant's at an appliance, if there was one left for it.
 func (t Ticket) VLAN() (_ segment.VLAN, has bool) {

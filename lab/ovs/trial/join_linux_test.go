@@ -29,9 +29,9 @@ func (s service) reversed(prefix string) service {
 	return service{number: s.number ^ 1<<20, from: s.to, to: s.from, prefix: prefix, way: wayBack}
 }
 
-// tracking is a filter that tracks connections, and drops the port 23.
+// tracking is a filter that tracks connections, drops the port 23, and passes frames with further tags unread.
 var tracking = []string{
-	pass, "priority=9,udp,tp_dst=23,actions=drop", "priority=9,udp6,tp_dst=23,actions=drop",
+	pass, passWrapped, "priority=9,udp,tp_dst=23,actions=drop", "priority=9,udp6,tp_dst=23,actions=drop",
 	"priority=5,ip,actions=ct(commit," + inZone + ",table=1)", "priority=5,ipv6,actions=ct(commit," + inZone + ",table=1)",
 	"table=1,ct_state=+trk,actions=in_port",
 }
@@ -46,12 +46,13 @@ func everyKind() []probe {
 	}
 }
 
+type trial struct {
+	name string
+	run  func(*network)
+}
+
 func TestFeatures(t *testing.T) {
-	n := newNetwork(t)
-	for _, trial := range []struct {
-		name string
-		run  func(*network)
-	}{
+	newNetwork(t).try(t, []trial{
 		{"every kind of packet", carriesEveryKind},
 		{"dead links and switches", goesRoundFailures},
 		{"classes", takesOnlyItsClassesBackups},
@@ -66,12 +67,17 @@ func TestFeatures(t *testing.T) {
 		{"fragments", letsNoFragmentSlipPast},
 		{"filters that err", dropsWhatAFilterSpoils},
 		{"an appliance", crossesAnAppliance},
+		{"oversize frames", dropsOnlyWhatIsTooLarge},
 		{"the hand-over", handsOverOnce},
 		{"twins", carriesTheOperatorsTraffic},
 		{"the cache in transit", sharesTheTransitCache},
 		{"two hosts on a line", joinsTwoHosts},
 		{"backups, nested headers, frames and ct together", joinsEverything},
-	} {
+	})
+}
+
+func (n *network) try(t *testing.T, trials []trial) {
+	for _, trial := range trials {
 		t.Run(trial.name, func(t *testing.T) {
 			n := n.in(t)
 			n.reset()

@@ -98,7 +98,7 @@ func TestLosingFlowsOnlyLosesPackets(t *testing.T) {
 	n.add(red, red6.by(long), blue.by(long), line, subLine, wide, handedOver, sharing)
 	n.protectAll()
 	n.operate("fw", "filter", tracking...)
-	n.operate("a", "filter", pass, "priority=9,udp,tp_dst=25,actions=drop")
+	n.operate("a", "filter", pass, passWrapped, "priority=9,udp,tp_dst=25,actions=drop")
 	// The operator's bridges send on all that they get, so whatever falls to them shows.
 	n.operate("a", "br0", "in_port=1,actions=output:2", "priority=0,actions=output:1")
 	n.operate("e", "br0", "actions=output:1")

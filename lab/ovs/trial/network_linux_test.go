@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -179,10 +180,10 @@ func (n *network) wire() {
 		s := n.switches[name]
 		for _, port := range ports {
 			toOutside(s, port)
-			s.Ports[port] = pipeline.Port{Number: s.adopt(port, "")}
+			s.Ports[port] = pipeline.Port{Number: s.adopt(port, ""), MTU: guarded(pipeline.LinkMTU)}
 		}
 		screen := s.filter("screen", screenPort, veth)
-		s.Ports["red"] = pipeline.Port{Number: s.Ports["red"].Number, Screen: screen}
+		s.Ports["red"] = pipeline.Port{Number: s.Ports["red"].Number, Screen: screen, MTU: guarded(pipeline.LinkMTU)}
 		s.Handover = pipeline.Port{Number: s.patch("handover", "br0", handoverPort), Screen: screen}
 	}
 	for _, name := range uplinks {
@@ -196,6 +197,7 @@ func (n *network) wire() {
 		s.alter(far, func(l *pipeline.Link) { l.Twin = s.patch("link-twin", "br0", linkTwin) })
 	}
 	fw.Waypoint.Filter = fw.filter("waypoint", waypointPort, veth)
+	fw.Waypoint.MTU = guarded(pipeline.LinkMTU)
 	for i, port := range []string{"to", "from"} {
 		toOutside(fw, port)
 		fw.appliance[i] = fw.adopt(port, "")
@@ -204,6 +206,14 @@ func (n *network) wire() {
 	toOutside(n.switches["e"], "stranger")
 	n.switches["e"].link("stranger", "stranger", newToken(), newToken())
 	n.check(ip(n.outside.Space, lines))
+}
+
+// guarded returns what the pipeline is to know of a port's MTU.
+func guarded(mtu pipeline.MTU) pipeline.MTU {
+	if testbed.InUserSpace() {
+		return mtu
+	}
+	return 0
 }
 
 func newToken() (t pipeline.Token) {
@@ -218,7 +228,7 @@ func (s *node) link(port, neighbour string, in, out pipeline.Token) {
 	}
 	a := s.towards[neighbour]
 	s.Adjacencies[a] = append(s.Adjacencies[a], port)
-	s.Links[port] = pipeline.Link{Number: s.adopt(port, ""), Admit: []pipeline.Token{in}, Stamp: out, Note: []byte(neighbour)}
+	s.Links[port] = pipeline.Link{Number: s.adopt(port, ""), Admit: []pipeline.Token{in}, Stamp: out, Note: []byte(neighbour), MTU: guarded(pipeline.LinkMTU)}
 	if neighbour != "stranger" {
 		s.ip = append(s.ip, port)
 	}
@@ -318,6 +328,8 @@ func (s *node) compile() (p pipeline.Program, err error) {
 			return p, err
 		}
 	}
+	s.Tickets.Secret = 0x5ec2e75ec2e7
+	s.Mixed, s.TellsTags = pipeline.MixedPorts(s.Table.Rules, s.Ports), testbed.InUserSpace()
 	return pipeline.Compile(s.Switch)
 }
 
@@ -380,8 +392,33 @@ func (n *network) apply() {
 		if err != nil {
 			return err
 		}
-		return s.install(n.Context(), p)
+		return cmp.Or(s.serveLines(n.Context()), s.install(n.Context(), p))
 	})
+}
+
+// serveLines gives the filters' bridge the flows that the lines need, as an agent would.
+func (s *node) serveLines(ctx context.Context) error {
+	const allTables = 0xff
+	c, err := pipeline.NewCompiler(s.Switch)
+	if err != nil {
+		return err
+	}
+	flows, err := s.filters.List(allTables, nil)
+	var changes []openflow.Change
+	for _, f := range flows {
+		if pipeline.IsLineFlow(f) {
+			changes = append(changes, openflow.Change{Flow: f, Remove: true})
+		}
+	}
+	flows = slices.DeleteFunc(flows, pipeline.IsFilterFlow)
+	ingress, waypoint := c.Lines()
+	for _, f := range slices.Concat(pipeline.LineFlows(flows, ingress), pipeline.LineFlows(flows, waypoint)) {
+		changes = append(changes, openflow.Change{Flow: f})
+	}
+	if err != nil || len(changes) == 0 {
+		return err
+	}
+	return cmp.Or(s.filters.Apply(changes), s.sweep(ctx))
 }
 
 // operate replaces the flows of one of the operator's bridges.
@@ -397,7 +434,7 @@ func (n *network) operate(name, bridge string, flows ...string) {
 		for _, f := range pipeline.FilterFlows {
 			own = append(own, openflow.Change{Flow: f})
 		}
-		n.check(s.filters.Apply(own))
+		n.check(cmp.Or(s.filters.Apply(own), s.serveLines(n.Context())))
 	}
 	n.check(s.sweep(n.Context()))
 }

@@ -151,6 +151,8 @@ func (n *network) reset() {
 }
 
 const (
-	pass   = "priority=0,actions=in_port"
-	inZone = "zone=NXM_NX_PKT_MARK[0..15]"
+	pass = "priority=0,actions=in_port"
+	// passWrapped passes the frames that have more tags than the bridge reads.
+	passWrapped = "priority=1,dl_type=0x8100,actions=in_port"
+	inZone      = "zone=NXM_NX_PKT_MARK[0..15]"
 )

@@ -80,7 +80,7 @@ func keepsTenantsConnectionsApart(n *network) {
 
 func letsNoFragmentSlipPast(n *network) {
 	n.add(red, red6, line)
-	var passing, barred, firsts []probe
+	var passing, portless, barred, firsts []probe
 	for _, try := range []struct {
 		service
 		outside.Packet
@@ -98,7 +98,10 @@ func letsNoFragmentSlipPast(n *network) {
 		if try.To.Is6() {
 			echo.Protocol, echo.FromPort, reply.Protocol, reply.FromPort = 58, 128<<8, 58, 129<<8
 		}
+		udpLite := first
+		udpLite.Protocol = 136
 		passing = append(passing, try.carries(even.Frame()), try.carries(reply.Frame()))
+		portless = append(portless, try.carries(udpLite.Frame()))
 		firsts = append(firsts, try.drops(first.Frame()), try.drops(even.Frame()))
 		first.ToPort = 23
 		barred = append(barred, try.drops(first.Frame()), try.drops(echo.Frame()))
@@ -120,7 +123,7 @@ func letsNoFragmentSlipPast(n *network) {
 	}
 	n.operate("fw", "filter", deny...)
 	n.apply()
-	n.expect(slices.Concat(passing, barred)...)
+	n.expect(slices.Concat(passing, portless, barred)...)
 
 	// The filter's bridge is set to hide the ports, and then it loses Cairn's flows too.
 	fw := n.switches["fw"]
@@ -169,8 +172,7 @@ func dropsWhatAFilterSpoils(n *network) {
 	n.expect(red.carries(web.Frame()), red.drops(spoofed.Frame()), blue.carries(spoofed.Frame()))
 }
 
-// crossesAnAppliance has a Linux bridge for one. It snoops multicast, as by default, but learns no addresses: both directions
-// of a line enter it by one port.
+// crossesAnAppliance has a Linux bridge for one. It snoops multicast and learns addresses, as by default.
 func crossesAnAppliance(n *network) {
 	fw, lineBack := n.switches["fw"], line.reversed("")
 	fw.Waypoint.ToAppliance, fw.Waypoint.FromAppliance = fw.appliance[0], fw.appliance[1]
@@ -189,7 +191,6 @@ func crossesAnAppliance(n *network) {
 
 	n.check(ip(n.outside.Space, []string{
 		"link add name wall type bridge", "link set dev wall addrgenmode none", "link set dev wall up", "link set dev fw.to master wall", "link set dev fw.from master wall",
-		"link set dev fw.to type bridge_slave learning off",
 	}))
 	defer func() { n.check(ip(n.outside.Space, []string{"link delete dev wall"})) }()
 	n.expect(append(everyKind(), lineBack.carries(web.Reply().Frame().Addressed(outside.SenderMAC, outside.GatewayMAC)))...)

@@ -1,0 +1,127 @@
+package bridge
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+)
+
+// screenedLine is a switch with a line from the sender's port, which has an ingress filter, to red's.
+type screenedLine struct {
+	*lone
+	to *socket
+	// size is that of the last datagram. Each has its own.
+	size int
+}
+
+func newScreenedLine(t *testing.T) *screenedLine {
+	s := &screenedLine{lone: newLone(t)}
+	s.adopt(sender, layout.Use{Role: layout.Tenant, Filtered: true})
+	s.adopt("red", layout.Use{Role: layout.Tenant})
+	s.to = s.listen("red", openPort)
+	s.decide(segment.Rule{
+		Service: 1, Ingress: &segment.Circuit{Port: sender, VLAN: segment.WholePort}, Screen: new(segment.Inspection),
+		Deliver: &segment.Delivery{Circuit: segment.Circuit{Port: "red", VLAN: segment.WholePort}},
+	})
+	return s
+}
+
+func sourceOf(port string) string {
+	address := pipeline.SourceAtFilter(port)
+	return net.HardwareAddr(address[:]).String()
+}
+
+// send sends a datagram from a MAC address, under some tags, and returns its size.
+func (s *screenedLine) send(source, tags string) int {
+	s.size++
+	s.inject(sender, strings.ReplaceAll(hostMAC+source, ":", "")+tags+"0800"+datagram(s.size))
+	return s.size
+}
+
+// await returns once a datagram with no tag has come.
+func (s *screenedLine) await() {
+	first := s.size + 1
+	s.until(func() bool {
+		s.send("06:00:00:00:00:09", "")
+		for size := first; size <= s.size; size++ {
+			if s.to.has(size) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// bar has the filter drop the port's datagrams with a priority of 1, which no others have.
+func bar() string {
+	return fmt.Sprintf("priority=9,dl_src=%s,udp,vlan_tci=0x3000,actions=drop", sourceOf(sender))
+}
+
+const barredTag = "81002000"
+
+func (s *screenedLine) reports(c segment.Condition) bool { return s.worker.report.has(c.Entry().Key) }
+
+func TestALineGetsItsPortsVerdictWhateverItsSourceAndTags(t *testing.T) {
+	s := newScreenedLine(t)
+	for range 2 {
+		must.Pass(t, s.bridge.Reload(t.Context(), "cairn-ingress", "priority=20,dl_src="+sourceOf("red")+",actions=in_port", bar(), "priority=1,dl_src="+sourceOf(sender)+",actions=in_port"))
+		s.await()
+		barred := []int{s.send("06:00:00:00:00:09", barredTag), s.send(sourceOf("red"), barredTag), s.send(sourceOf(sender), barredTag+"81000000")}
+		s.await()
+		for i, size := range barred {
+			if s.to.has(size) {
+				t.Errorf("the barred frame %d has passed", i)
+			}
+		}
+	}
+}
+
+func TestALineWhoseFilterHasNoRoomForItsFlowsIsShutAndReported(t *testing.T) {
+	s, lost := newScreenedLine(t), segment.Condition{Kind: segment.FilterLost, Port: sender}
+	must.Pass(t, s.bridge.Change(t.Context(), "--id=@t create Flow_Table flow_limit=1 overflow_policy=refuse -- set Bridge cairn-ingress flow_tables:1=@t"))
+	must.Pass(t, s.bridge.Reload(t.Context(), "cairn-ingress", "actions=resubmit(,1),in_port"))
+	s.await()
+	s.until(func() bool { return !s.reports(lost) })
+	must.Pass(t, s.bridge.Exec(t.Context(), "ovs-ofctl add-flow cairn-ingress table=1,dl_src=%s,udp,actions=exit", sourceOf(sender)))
+	s.until(func() bool { return s.reports(lost) })
+	if flows := must.Get(s.bridge.Flows(t.Context(), "dump-flows cairn-ingress")); strings.Count(flows, "pkt_mark") != len(pipeline.FilterFlows) {
+		t.Errorf("the line still has a gate among %s", flows)
+	}
+	must.Pass(t, s.bridge.Exec(t.Context(), "ovs-ofctl del-flows cairn-ingress table=1"))
+	s.await()
+	s.until(func() bool { return !s.reports(lost) })
+}
+
+func TestARuleForAPortBindsItsLinesWhileTheAgentIsDead(t *testing.T) {
+	s := newScreenedLine(t)
+	must.Pass(t, s.bridge.Reload(t.Context(), "cairn-ingress", "priority=0,actions=in_port"))
+	s.await()
+	s.stop()
+	must.Pass(t, s.bridge.Exec(t.Context(), "ovs-ofctl add-flow cairn-ingress %s", bar()))
+	must.Get(s.bridge.Ask(t.Context(), "revalidator/purge"))
+	barred := s.send("06:00:00:00:00:09", barredTag)
+	s.await()
+	known.Wrong(t, "added-rule-waits-for-agent", s.to.has(barred), false, true)
+}
+
+func TestALostIngressFilterIsReportedWithItsPort(t *testing.T) {
+	s := site{sight: sight{Layout: &layout.Layout{Ingress: true, Waypoint: true, Handover: true, HandoverFiltered: true, Ports: map[string]layout.Port{
+		"p": {Use: layout.Use{Role: layout.Tenant, Filtered: true}, Number: pipeline.LastPort},
+	}}, present: map[string]bool{"p": true}}, ingress: filterState{usable: true}, waypoint: filterState{usable: true, hasFlows: true}}
+	sw := s.pipeline()
+	for n, want := range map[need]segment.Condition{
+		{needsScreen, "p"}: {Kind: segment.FilterLost, Port: "p"}, {needsScreen, ""}: {Kind: segment.FilterLost, Port: foreign.HandOver}, {kind: needsWaypoint}: {},
+	} {
+		if got := s.fault(n, &sw); got != want {
+			t.Errorf("%v has the fault %v, not %v", n, got, want)
+		}
+	}
+}

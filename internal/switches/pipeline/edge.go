@@ -1,0 +1,111 @@
+package pipeline
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+)
+
+const (
+	vlanBits = 12
+	// These are the Ethernet types of tags, and of labels.
+	dot1Q, dot1AD, mpls, multicastMPLS = 0x8100, 0x88a8, 0x8847, 0x8848
+)
+
+var anyTag = openflow.TaggedWithin(0, 0)
+
+// MixedPorts returns the names of the ports that have both untagged traffic and VLANs. A switch of 802.1Q before such a port takes a
+// frame with a tag of 802.1ad for an untagged one, and Open vSwitch takes it for one of that VLAN's.
+func MixedPorts(rules []segment.Rule, ports map[string]Port) map[string]bool {
+	untagged, tagged, mixed := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	use := func(c segment.Circuit) {
+		if c.VLAN == segment.Untagged {
+			untagged[c.Port] = true
+		} else if isTag(c.VLAN) {
+			tagged[c.Port] = true
+		}
+	}
+	for name, p := range ports {
+		for _, vlan := range p.Shared {
+			use(segment.Circuit{Port: name, VLAN: vlan})
+		}
+	}
+	for i := range rules {
+		if r := &rules[i]; r.Ingress != nil {
+			use(*r.Ingress)
+		}
+		if r := &rules[i]; r.Deliver != nil {
+			use(r.Deliver.Circuit)
+		}
+	}
+	for name := range untagged {
+		if tagged[name] {
+			mixed[name] = true
+		}
+	}
+	return mixed
+}
+
+func (c *Compiler) checksTags(port string) bool { return c.sw.Mixed[port] && c.sw.TellsTags }
+
+// admitFlows hand each of the port's frames that meets some conditions to the tenants, or to the twin.
+func (p Port) admitFlows(mixed bool, conditions ...openflow.Field) (flows []openflow.Flow) {
+	here, toClaim := append(match{from(p.Number)}, conditions...), openflow.ToGroup(hashGroup)
+	if len(p.Shared) == 0 && !mixed {
+		return []openflow.Flow{Admit.permit(here, toClaim)}
+	}
+	if !slices.Contains(p.Shared, segment.Untagged) {
+		flows = append(flows, Admit.permit(here.With(openflow.InVLAN(0)), toClaim))
+	} else if p.Twin != 0 {
+		flows = append(flows, Admit.permit(here.With(openflow.InVLAN(0)), leave(p.Twin)...), Admit.permit(match{from(p.Twin), openflow.InVLAN(0)}, leave(p.Number)...))
+	}
+	stage, tagged := Admit, here
+	var beforeClaim, beforeTwin actions
+	if mixed {
+		// No match shows a tag's type. But the bridge reads only one tag, so behind a spare one it is the frame's type.
+		flows = append(flows, Admit.permit(here.With(anyTag),
+			openflow.TagBits.MoveTo(shown), openflow.PushTag(), shown.MoveTo(openflow.TagBits),
+			openflow.EthTypeBits.MoveTo(ethType), progress.Load(forDot1Q), Reread.next()))
+		stage, tagged = Dot1Q, match{from(p.Number), ofType(dot1Q)}
+		beforeClaim = append(actions{openflow.PopVLAN()}, openflow.Reparse()...)
+		beforeTwin = append(slices.Clip(beforeClaim), openflow.EthTypeBits.MoveTo(ethType))
+	}
+	var tags []span
+	for _, vlan := range slices.Compact(slices.Sorted(slices.Values(p.Shared))) {
+		if !isTag(vlan) {
+			continue
+		}
+		tags = append(tags, spanOf(uint64(vlan), vlanBits))
+		if in := openflow.InVLAN(uint16(vlan)); p.Twin != 0 {
+			flows = append(flows, stage.permit(tagged.With(in), slices.Concat(beforeTwin, leave(p.Twin))...), Admit.permit(match{from(p.Twin), in}, leave(p.Number)...))
+		}
+	}
+	for s := range (span{}).less(tags) {
+		flows = append(flows, stage.permit(tagged.With(openflow.TaggedWithin(uint16(s.value(vlanBits)), s.length)), slices.Concat(beforeClaim, actions{toClaim})...))
+	}
+	return flows
+}
+
+// These are the values of progress in [Reread].
+const forWaypoint, forDot1Q = 0, 1
+
+// rereadGroup stands in for [openflow.Reparse] where a frame has labels. The datapath reads a frame anew after its first hash.
+const rereadGroup = hashGroup + 1
+
+func rereading() openflow.Group {
+	return openflow.Select(rereadGroup, openflow.Bucket{Actions: actions{Dot1Q.next()}})
+}
+
+func rereadFlows() (flows []openflow.Flow) {
+	add := func(purpose uint64, types []openflow.Field, do ...openflow.Action) {
+		for _, kind := range types {
+			flows = append(flows, Reread.permit(match{progress.Is(purpose), kind}, do...))
+		}
+	}
+	add(forWaypoint, match{ethType.Is(dot1Q), ethType.Is(dot1AD)}, append(openflow.Reparse(), Start.next())...)
+	add(forWaypoint, allBut(ethType, dot1Q, dot1AD), Start.next())
+	add(forDot1Q, match{ethType.Is(mpls), ethType.Is(multicastMPLS)}, openflow.ToGroup(rereadGroup))
+	add(forDot1Q, allBut(ethType, mpls, multicastMPLS), append(openflow.Reparse(), Dot1Q.next())...)
+	return flows
+}

@@ -1,0 +1,151 @@
+package pipeline
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+)
+
+// A line's frame has to leave as it came, and nothing but its mark goes with it through a filter. So it cannot be given its port's
+// source address, and the tags or labels that hide its packet cannot be taken off. Flows of Cairn's in the filter's bridge make up for that:
+//
+//   - Each of the operator's flows for a port's address has a copy for each line at that port, which asks for the line's mark instead.
+//     Two bits of the frame's own address wait in the mark, and it is changed so that it is no port's.
+//   - A frame is marked as waiting at the ingress filter, and at either filter if it is wrapped. It is taken back only if a gate has
+//     cleared that. A line's gate is written with its copies, so a filter that is loaded anew loses both.
+//   - A wrapped frame has a gate only if no rule would judge it differently unwrapped, or if the operator passes that type by name.
+const lineBits = 7
+
+var (
+	// These share the step's place in the mark. The line's own step has the three lowest bits, and all those of ofLine are set.
+	keptSource, waiting, wrapped = stepInMark.Run(3, 2), stepInMark.Run(5, 1), stepInMark.Run(6, 1)
+	ofLine                       = stepInMark.Run(lineBits, stepBits-lineBits)
+	// changedSource is 0 in every [SourceAtFilter].
+	changedSource = openflow.EthSrcBits.Run(42, 2)
+)
+
+const notAPorts = 3
+
+// wrappers are the Ethernet types behind which a frame or an IP packet may lie unread: TRILL, bridged Ethernet, a further tag,
+// MPLS, PPPoE, PBB, HSR and NSH.
+var wrappers = []uint64{0x22f3, 0x6558, dot1Q, mpls, multicastMPLS, 0x8864, dot1AD, 0x88e7, 0x892f, 0x894f, 0x9100, 0x9200}
+
+func (t Ticket) lineMark() uint64 {
+	return ZoneBits.Into(uint64(t.Zone)) | stepInMark.Into(uint64(t.Step)) | ofLine.Mask()
+}
+
+// IsLineFlow reports whether a flow is of the kind that [LineFlows] returns.
+func IsLineFlow(f openflow.Flow) bool {
+	value, _ := f.Match.Bits(openflow.Mark)
+	return f.Cookie == cookie && value&ofLine.Mask() == ofLine.Mask()
+}
+
+// ScreenedLine is one that starts at a port with an ingress filter.
+type ScreenedLine struct {
+	segment.Circuit
+	Ticket Ticket
+}
+
+// Lines are those that pass a filter's bridge.
+type Lines struct {
+	Screened []ScreenedLine
+	// Waypoint says that some pass it as a waypoint's.
+	Waypoint bool
+}
+
+// Equal reports whether two are the same.
+func (l Lines) Equal(other Lines) bool {
+	return l.Waypoint == other.Waypoint && slices.Equal(l.Screened, other.Screened)
+}
+
+// Lines returns those of the ingress filter, and of the waypoint's.
+func (c *Compiler) Lines() (ingress, waypoint Lines) {
+	for v, t := range c.sw.Tickets.Held {
+		switch at := v.Rule.Claim.Circuit; {
+		case v.Payload.Prefix.IsValid():
+		case !v.Screen:
+			waypoint.Waypoint = c.sw.Waypoint.Filter.Port != 0
+		case c.sw.Ports[at.Port].Screen.Port != 0:
+			ingress.Screened = append(ingress.Screened, ScreenedLine{at, t})
+		}
+	}
+	slices.SortFunc(ingress.Screened, func(a, b ScreenedLine) int { return cmp.Compare(a.Ticket.lineMark(), b.Ticket.lineMark()) })
+	return ingress, waypoint
+}
+
+// LineFlows returns what a filter's bridge with the operator's flows needs for some lines. They must be written in one bundle.
+func LineFlows(operators []openflow.Flow, lines Lines) (flows []openflow.Flow) {
+	if len(operators) == 0 {
+		return nil
+	}
+	if lines.Waypoint {
+		const kind = waypointZones | screenZones
+		flows = gates(waypointZones|ofLine.Mask(), kind|ofLine.Mask(), operators)
+	}
+	atPort := map[string][]openflow.Flow{}
+	for _, l := range lines.Screened {
+		if _, known := atPort[l.Port]; !known {
+			atPort[l.Port] = forSource(operators, SourceAtFilter(l.Port))
+		}
+		flows = append(flows, l.flows(atPort[l.Port])...)
+	}
+	return flows
+}
+
+// forSource returns the flows that a frame from an address may match.
+func forSource(flows []openflow.Flow, address [6]byte) (some []openflow.Flow) {
+	source := binary.BigEndian.Uint64(append(make([]byte, 2), address[:]...))
+	for _, f := range flows {
+		if value, mask := f.Match.Bits(openflow.EthSrc); source&mask == value {
+			some = append(some, f)
+		}
+	}
+	return some
+}
+
+// flows takes the operator's that its port's address may match.
+func (l ScreenedLine) flows(ofPort []openflow.Flow) (flows []openflow.Flow) {
+	mark, ticket := l.Ticket.lineMark(), (ZoneBits.Mask()|stepInMark.Mask())&^(keptSource.Mask()|waiting.Mask()|wrapped.Mask())
+	var own []openflow.Flow
+	for _, f := range ofPort {
+		value, mask := f.Match.Bits(openflow.Mark)
+		// A later table may see another tag.
+		if (value^mark)&mask&ticket != 0 || f.Table == 0 && l.VLAN != segment.WholePort && !f.Match.Admits(uint16(l.VLAN)) {
+			continue
+		}
+		own = append(own, f)
+		if _, bySource := f.Match.Find(openflow.EthSrc); bySource {
+			f.Cookie, f.Match = cookie, f.Match.Without(openflow.EthSrc, openflow.Mark).With(openflow.Masked(openflow.Mark, 4, value|mark, mask|ticket))
+			flows = append(flows, f)
+		}
+	}
+	return slices.Concat(flows, []openflow.Flow{gate(mark, ticket, 0)}, gates(mark, ticket, own))
+}
+
+// gates returns those for the wrapped frames with some mark, which some flows judge.
+func gates(mark, mask uint64, judges []openflow.Flow) (flows []openflow.Flow) {
+	passed := map[uint64]bool{}
+	for _, f := range judges {
+		if kind, names := f.Match.Number(openflow.EthType); names {
+			passed[kind] = passed[kind] || len(f.Actions)+len(f.Others) > 0 || f.Goto != 0
+		}
+	}
+	if len(passed) == 0 {
+		return []openflow.Flow{gate(mark, mask, 1)}
+	}
+	for _, kind := range wrappers {
+		if passed[kind] {
+			flows = append(flows, gate(mark, mask, 1, ofType(uint16(kind))))
+		}
+	}
+	return flows
+}
+
+func gate(mark, mask, isWrapped uint64, more ...openflow.Field) openflow.Flow {
+	waits := openflow.Masked(openflow.Mark, 4, mark|waiting.Mask()|wrapped.Into(isWrapped), mask|waiting.Mask()|wrapped.Mask())
+	return openflow.Flow{Priority: math.MaxUint16, Cookie: cookie, Match: append(more, waits), Actions: actions{waiting.Load(0), wrapped.Load(0), openflow.Resubmit(0)}}
+}
