@@ -76,11 +76,11 @@ func (p *program) update(u update, ports pipeline.Switch) (reissued bool, err er
 	}
 	was := p.sw
 	p.sw.Links, p.sw.Ports, p.sw.Handover, p.sw.Waypoint = ports.Links, ports.Ports, ports.Handover, ports.Waypoint
-	p.sw.TellsTags = ports.TellsTags
+	p.sw.TellsTags, p.sw.TagsAside = ports.TellsTags, ports.TagsAside
 	if u.Adjacencies != nil {
 		p.sw.Adjacencies = u.Adjacencies
 	}
-	replugged := p.compiler == nil || was.Waypoint != p.sw.Waypoint || !reflect.DeepEqual(was.Handover, p.sw.Handover) || !reflect.DeepEqual(was.Ports, p.sw.Ports)
+	replugged := p.compiler == nil || was.TagsAside != p.sw.TagsAside || was.Waypoint != p.sw.Waypoint || !reflect.DeepEqual(was.Handover, p.sw.Handover) || !reflect.DeepEqual(was.Ports, p.sw.Ports)
 
 	stale := slices.AppendSeq(slices.Collect(maps.Keys(u.Set)), maps.Keys(u.Removed))
 	if replugged || r.members || r.rules || len(r.claims) > 0 {

@@ -78,7 +78,11 @@ type Part struct {
 
 // Parts returns the flows of the switch with no rules and no backups.
 func (c *Compiler) Parts() []Part {
-	return slices.Concat([]Part{{Flows: slices.Concat(fixedFlows, c.patchFlows(), c.sw.Waypoint.flows(c.sw.Tickets.Secret))}}, c.portParts(), c.adjacencyParts())
+	var forSpares []openflow.Flow
+	if c.sw.TagsAside {
+		forSpares = spareFlows()
+	}
+	return slices.Concat([]Part{{Flows: slices.Concat(fixedFlows, c.patchFlows(), forSpares, c.sw.Waypoint.flows(c.sw.Tickets.Secret))}}, c.portParts(), c.adjacencyParts())
 }
 
 // Base returns the groups and the meters, with no flows.

@@ -142,11 +142,17 @@ func nameOf(l segment.Leg) uint32 { return l.Service<<segment.IndexBits | uint32
 
 // pushLeg puts a bare IP packet, or a frame, in a leg's headers. It does more, if given any, while the leg's own is the first.
 func pushLeg(s *segment.Send, more ...openflow.Action) actions {
+	inner, outer := legHeaders(s)
+	return slices.Concat(inner, more, outer)
+}
+
+// legHeaders returns the actions that add the leg's own NSH header, and those that add all the others.
+func legHeaders(s *segment.Send) (inner, outer actions) {
 	headers := pack(s.Hops, legRoom)
 	headers[0].words[2] |= uint32(s.Leg.Tag << 16)
 	headers[0].words[3] = uint32(s.Leg.Tag >> 16)
 	ofClass := class.Into(uint64(s.Class))
-	return slices.Concat(pushNSH(headers[0], nameOf(s.Leg)), more, pushEthernet(headers[0], ofClass), pushWrappers(headers, ofClass))
+	return pushNSH(headers[0], nameOf(s.Leg)), slices.Concat(pushEthernet(headers[0], ofClass), pushWrappers(headers, ofClass))
 }
 
 // bears returns the conditions that a packet be on a leg, with a payload of that kind.

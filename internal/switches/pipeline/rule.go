@@ -44,6 +44,7 @@ func (c *chain) visit(s stop) {
 }
 
 // RuleFlows returns a rule's flows, or why it can have none. Only the last depends on the rule's Send or Deliver, so a repair replaces that one.
+// With [Switch.TagsAside] a line has three such flows, which must be replaced together.
 func (c *Compiler) RuleFlows(r *segment.Rule) ([]openflow.Flow, error) {
 	var ch chain
 	if err := r.Check(); err != nil {
@@ -137,7 +138,7 @@ func (c *Compiler) enter(ch *chain, r *segment.Rule) error {
 		if ch.do(openflow.PopVLAN()); r.Filter != nil {
 			// The waypoint has to see behind the tag that was next.
 			ch.do(openflow.EthTypeBits.MoveTo(ethType), progress.Load(forWaypoint))
-			ch.passBy(Reread, Start, nil, value{takenAs, asUntaggedLine}, value{outPort, uint64(port.Number)}, value{shown, uint64(vlan)})
+			ch.passBy(Reread, Start, nil, append(c.circuitValues(claim.Circuit), value{takenAs, asUntaggedLine})...)
 		}
 	}
 	return nil
@@ -158,8 +159,17 @@ func (c *Compiler) arrive(ch *chain, r *segment.Rule) error {
 		return nil
 	}
 	// Only another look-up can use the fields of a frame that was inside.
-	ch.pass(Start, nil, value{takenAs, asArrivedLine}, value{legName, uint64(nameOf(leg))}, value{tagLow, leg.Tag & tagLow.Mask()}, value{tagHigh, leg.Tag >> tagLow.Len()})
+	ch.pass(Start, nil, append([]value{{takenAs, asArrivedLine}}, legValues(leg)...)...)
 	return nil
+}
+
+// legValues and circuitValues name a line's rule, where its frame no longer shows how it came.
+func legValues(l segment.Leg) []value {
+	return []value{{legName, uint64(nameOf(l))}, {tagLow, l.Tag & tagLow.Mask()}, {tagHigh, l.Tag >> tagLow.Len()}}
+}
+
+func (c *Compiler) circuitValues(at segment.Circuit) []value {
+	return []value{{outPort, uint64(c.sw.Ports[at.Port].Number)}, {shown, uint64(at.VLAN)}}
 }
 
 func (c *Compiler) ticket(r *segment.Rule, screen bool) (Ticket, error) {
@@ -215,6 +225,8 @@ func (c *Compiler) send(ch *chain, r *segment.Rule) error {
 	}
 	if r.Payload.Prefix.IsValid() {
 		ch.do(openflow.Decap(openflow.NextHeader))
+	} else if c.sw.TagsAside {
+		c.sendAside(ch, r)
 	}
 	ch.do(append(pushLeg(r.Send), nextHop()...)...)
 	return nil

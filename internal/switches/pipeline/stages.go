@@ -28,6 +28,7 @@ const (
 	Dot1Q
 	Bare
 	Mask
+	Spare
 )
 
 // Stages has the name and the job of every table, by its number.
@@ -53,6 +54,7 @@ var Stages = [...]struct{ Name, Job string }{
 	Dot1Q:    {"Dot1Q", "Takes a tagged frame from a port that also has untagged traffic, unless its tag is one of 802.1ad."},
 	Bare:     {"Bare", "Takes a priority tag off a line's frame that is bound for an appliance, and drops one that has another tag behind that."},
 	Mask:     {"Mask", "Scrambles the addresses of a line's frame for an appliance, and restores them when it is back."},
+	Spare:    {"Spare", "Gives a line's tagged frame a spare tag, so that the kernel's datapath can put a leg's header before it."},
 }
 
 func (s Stage) String() string { return Stages[s].Name }
@@ -90,6 +92,8 @@ var (
 	applianceTag = openflow.Register(12).Low(16)
 	// progress says which flows of [Reread], [Bare] or [Mask] a frame is to meet, and returning says that it comes from the appliance.
 	progress, returning = openflow.Register(13).Low(4), openflow.Register(14).Low(1)
+	// spare says whether a frame has the tag that [Spare] adds. No flow matches both it and returning.
+	spare = openflow.Register(14).Run(1, 2)
 	// tooLarge is what [Fit] looks at.
 	tooLarge = openflow.Register(15).Low(1)
 
@@ -103,8 +107,9 @@ var (
 	lastResort = openflow.Register(8).Run(16, 16)
 )
 
-// The values of takenAs for a line's frame, once it has lost its circuit's tag, at its ingress, and at the end of a leg.
-const asUntaggedLine, asLine, asArrivedLine = 0xfd, 0xfe, 0xff
+// The values of takenAs for a line's frame, at its ingress, once it has lost its circuit's tag there, and at the end of a leg.
+// The last two are for the ingress and for a leg's end too, after [Spare].
+const asLine, asUntaggedLine, asArrivedLine, asEnteredLine, asPassingLine = 0xfe, 0xfd, 0xff, 0xfc, 0xfb
 
 // leave sends the packet out of a port. Every port is protected, and only a packet with no in-port gets past that.
 func leave(port openflow.PortNumber) actions {

@@ -31,6 +31,8 @@ type Switch struct {
 	// TellsTags says that the bridge can tell a tag of 802.1Q from one of 802.1ad. It cannot if it reads two tags of a frame, nor on
 	// the kernel's datapath, whose cache takes one type of inner tag for the other.
 	TellsTags bool
+	// TagsAside is for the kernel's datapath, if the bridge reads one tag of a frame. Without it a leg there takes no tagged frame.
+	TagsAside bool
 }
 
 // Link is a port that leads to another of Cairn's switches.

@@ -20,6 +20,9 @@ type Tally struct {
 func TallyOf(r *segment.Rule, flows []openflow.Flow) Tally {
 	first := flows[slices.IndexFunc(flows, func(f openflow.Flow) bool { return Stage(f.Table) != Claim })]
 	t := Tally{Cookie: first.Cookie, Taken: first.Key(), Passed: flows[len(flows)-1].Key()}
+	if i := slices.IndexFunc(flows, func(f openflow.Flow) bool { return slices.ContainsFunc(f.Actions, Spare.next().Equal) }); i >= 0 {
+		t.Passed = flows[i].Key() // After it, tagged frames take flows of their own.
+	}
 	if r.Arrival != nil {
 		if t.Header = nshSize; !r.Payload.Prefix.IsValid() {
 			t.Header += ethernetSize

@@ -1,10 +1,10 @@
 package sold
 
 import (
-	"sync/atomic"
+	"fmt"
+	"sync"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/outside"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
@@ -19,21 +19,19 @@ func TestALineCarriesACustomersTagOnTheKernelsDatapath(t *testing.T) {
 	t.Cleanup(func() { must.Pass(t, machine.Close()) })
 	n.plug(machine.Space, "near", "a", "whole")
 	n.plug(machine.Space, "far", "z", "whole")
-	const untagged, tagged, rounds = 0, 1, 10
-	var came [2]atomic.Int32
+	var came sync.Map
 	must.Pass(t, machine.Listen(func(port string, f outside.Frame) {
-		if number, ours := f.Number(); ours && port == "far" {
-			came[number].Add(1)
-		}
+		came.Store(port+string(f), true)
 	}))
 	n.plan("--service", "whole,e-line,a,z,from_port=whole,to_port=whole")
 	n.awaitPath("a f1 z", "whole")
 
 	plain := outside.To("10.0.0.2", 7).Frame()
-	must.Await(t, "the untagged frames, each of which follows a tagged one", func() bool {
-		must.Pass(t, machine.Put("near", plain.Tagged(8).Numbered(tagged)))
-		must.Pass(t, machine.Put("near", plain.Numbered(untagged)))
-		return came[untagged].Load() >= rounds
-	})
-	known.Wrong(t, "kernel-drops-tagged-frames", came[tagged].Load() > 0, true, false)
+	for i, f := range []outside.Frame{plain, plain.Tagged(8), outside.To("10.0.0.2", 7).Sized(1500).Frame().Tagged(8), plain.TaggedAs(outside.Dot1Q, 0), plain.Tagged(5, 6).TaggedAs(outside.Dot1AD, 0xa009)} {
+		must.Await(t, fmt.Sprint("the frame ", i), func() bool {
+			must.Pass(t, machine.Put("near", f))
+			_, has := came.Load("far" + string(f))
+			return has
+		})
+	}
 }

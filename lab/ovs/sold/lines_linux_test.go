@@ -23,7 +23,6 @@ import (
 	"github.com/cairn-sdn/cairn/lab/ovs/fleet"
 	"github.com/cairn-sdn/cairn/lab/ovs/netns"
 	"github.com/cairn-sdn/cairn/lab/ovs/outside"
-	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
 // transfer sends a megabyte by TCP. Every host with that address listens, and only the first of them may be reached.
@@ -180,9 +179,7 @@ func TestALineCarriesAnyFrameUnchangedEvenCairnsOwn(t *testing.T) {
 	lldp, bpdu := pipeline.LinkFrameAddress, [6]byte{0x01, 0x80, 0xc2}
 	frames = append(frames, outside.To("10.0.0.2", 7).Sized(1500).Frame(), outside.Ethernet(0x0806, outside.Payload(46)), outside.Ethernet(openflow.TypeMPLS, outside.Payload(60)),
 		outside.Ethernet(0x88cc, outside.Payload(60)).Addressed(lldp, outside.SenderMAC), outside.Ethernet(60, outside.Payload(60)).Addressed(bpdu, outside.SenderMAC))
-	if testbed.InUserSpace() { // Linux puts no header before a frame that still has a tag.
-		frames = append(frames, plain.Tagged(8), plain.Tagged(5, 6).TaggedAs(outside.Dot1AD, 0xa009))
-	}
+	frames = append(frames, plain.Tagged(8), plain.Tagged(5, 6).TaggedAs(outside.Dot1AD, 0xa009))
 	for _, f := range frames {
 		carry("a.whole", f, "z.whole", f)
 		carry("z.whole", f, "a.whole", f)

@@ -14,7 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
-// Its lines stay within one switch where they can, since only those carry a customer's tags on the kernel's datapath.
+// CI runs this on both datapaths.
 func TestNothingGoesByBytesThatACustomerChooses(t *testing.T) {
 	newNetwork(t).try(t, []trial{
 		{"a line at the ingress filter", givesALineItsPortsVerdict},

@@ -8,7 +8,5 @@
 //	lab/ovs/trial/release.sh /tmp/ovs-3.5 /tmp/vm/trial
 //	lab/ovs/trial/kernel.sh /tmp/vm ./trial
 //
-// On the kernel's datapath a line drops the frames that have a tag of the customer's own, and the tests expect that.
-//
 // The flag -rounds sets how often flows are lost at random, and -seed which.
 package trial

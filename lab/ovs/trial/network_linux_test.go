@@ -328,6 +328,7 @@ func (s *node) compile() (p pipeline.Program, err error) {
 			return p, err
 		}
 	}
+	s.TagsAside = !testbed.InUserSpace()
 	s.Tickets.Secret = 0x5ec2e75ec2e7
 	s.Mixed, s.TellsTags = pipeline.MixedPorts(s.Table.Rules, s.Ports), testbed.InUserSpace()
 	return pipeline.Compile(s.Switch)

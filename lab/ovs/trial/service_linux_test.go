@@ -8,8 +8,6 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/state/segment"
-	"github.com/cairn-sdn/cairn/lab/ovs/outside"
-	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
 // end is a port outside and a VLAN. The port "uplink" stands for the hand-over, to which the operator's flows join it.
@@ -66,9 +64,6 @@ func (s service) carries(f frame) probe {
 	p := s.drops(f)
 	if s.prefix != "" {
 		f = f.Addressed(receiverMAC, cairnMAC)
-	}
-	if kind := be.Uint16(f[12:]); !testbed.InUserSpace() && (kind == outside.Dot1Q || kind == outside.Dot1AD) && strings.Contains(s.way, " ") {
-		return p // Linux refuses to put an Ethernet header before a frame that has a tag.
 	}
 	p.to, p.as = s.to.port, s.to.tag(f)
 	return p
