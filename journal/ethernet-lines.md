@@ -53,7 +53,7 @@ If the other is not within it in reverse, the line is down with that cause. A pa
 
 ## Tags on the kernel's datapath
 
-This stays as [it was found](pipeline-header.md): stated, and not fixed. One more idea failed on paper. Pushing a spare tag moves the customer's into the frame, and after `push_nsh` a `pop_vlan` would remove only the spare one. As I remember the kernel's checks, it refuses `pop_vlan` on a packet with no Ethernet header. It was not run.
+This stayed as [it was found](pipeline-header.md), and was [fixed later](bugs/kernel-drops-tagged-frames.md). One more idea failed on paper. Pushing a spare tag moves the customer's into the frame, and after `push_nsh` a `pop_vlan` would remove only the spare one. As I remember the kernel's checks, it refuses `pop_vlan` on a packet with no Ethernet header. It was not run.
 
 With no such frames, the tests of lines, ping and counters in `lab/ovs/sold` each passed once on Linux 6.1 under `lab/ovs/trial/kernel.sh`. There a veth's bytes leave out the outer tag.
 

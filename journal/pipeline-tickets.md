@@ -25,6 +25,8 @@ Those numbers are state. They are given out in turn, so that a packet which an a
 
 ## What stays
 
+The first two of these were [undone later](lines-at-filters.md).
+
 - Both directions of a line enter an appliance by one port, so it must not learn addresses there.
 - A filter sees through as many tags as Open vSwitch parses. A frame with more shows the type `0x8100` or `0x88a8`, as one with MPLS shows `0x8847`. I chose to let the filter judge those, since a line has to carry them. A filter that ends in "pass" lets them by.
 - A filter can swap two lines' marks, and an appliance their tags. Both are trusted with what passes through them.

@@ -1,8 +1,8 @@
 # kernel-drops-tagged-frames
 
-**Open. Found by** the author of the header (a model), on Linux 6.1 under emulation.
+**Found by** the author of the header (a model), on Linux 6.1 under emulation.
 
-**How it shows.** On the kernel's datapath a line between two switches drops each frame that has a VLAN tag besides the one that names its end. Its status and a ping show nothing wrong. Nothing leaks.
+**How it showed.** On the kernel's datapath a line between two switches dropped each frame that had a VLAN tag besides the one that names its end. Its status and a ping showed nothing wrong. Nothing leaked.
 
 **Cause.** Linux keeps a frame's outer tag beside it, and `push_eth` then fails with `EPROTO`. Removing that tag moves the next one into its place.
 
@@ -16,9 +16,14 @@
 
 Hiding the tag's EtherType cannot be done in OpenFlow: no action writes it, and the tag is not in the frame.
 
-**Left,** on paper only:
+**Fix.** The second and third rows, with three changes. All were found by reading Open vSwitch's source and from memory of the kernel's.
 
-- Carry the tag in the header. OpenFlow cannot see its type or its drop-eligible bit, so `0x88a8` would come back as `0x8100`. A second tag would still be lost.
-- Rewrite the type with `tc` before the bridge, and back after it. That takes a veth pair for each tenant's port, an escape for customers who send the stand-in type, and the same at a far end in user space.
+- A `push_vlan` straight after `encap(nsh)` is taken for a part of the new header, and never reaches the datapath. The `pop_vlan` after it does.
+- Linux refuses `pop_vlan` with no Ethernet header, but checks a branch's actions against the packet as it came. So the pop is in the branches of a `check_pkt_larger`.
+- The Ethernet header then needs another pass, which [a label that comes and goes](../lines-at-filters.md#reading-a-frame-anew) gives. That has to be in a flow of its own, or the bridge calls it inconsistent.
 
-**Test.** `TestALineCarriesACustomersTagOnTheKernelsDatapath` in lab/ovs/sold, which is expected to fail. It runs only under `lab/ovs/trial/kernel.sh`.
+Links carry the same bytes as from user space, with any number and type of tags. Only tagged frames take this way, since it leans on how Linux 6.1 checks a branch: a kernel that refused it would drop what was dropped before, and no more. With `vlan-limit=2` the spare tag would [push another out](line-loses-third-tag.md), so there such frames are still dropped.
+
+**Test.** `TestALineCarriesACustomersTagOnTheKernelsDatapath` in lab/ovs/sold, and the tests of lab/ovs/trial, under `lab/ovs/trial/kernel.sh`.
+
+**Cost.** On the kernel's datapath each leg of a line starts with three more flows, and a tagged frame takes one more pass there.
