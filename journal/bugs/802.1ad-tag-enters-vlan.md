@@ -8,7 +8,7 @@
 
 **Fix.** On a port that has both untagged traffic and VLANs, a tagged frame gets a spare tag and is read anew. Its own tag's type is then the frame's, and only `0x8100` goes on. A port with VLANs alone is left as it was, so a trunk of 802.1ad keeps working. So a host in a native VLAN that has no rule at the switch can still enter.
 
-**What failed.** The same flows on Linux 6.1 passed 15 of 18 such frames. The kernel reads both tags, and the cache entry that Open vSwitch gives it leaves out the second one's type. So whichever type comes first decides for both, and the native VLAN could even have a tenant's frames dropped. The check is off there.
+**What failed.** The same flows on Linux 6.1 passed 15 such frames in one trial. The kernel reads both tags, and the cache entry that Open vSwitch gives it leaves out the second one's type. So whichever type comes first decides for both, and the native VLAN could even have a tenant's frames dropped. The check is off there.
 With `vlan-limit=2` the bridge reads the spare tag and the frame's own, and a second spare would push that one out. Refusing the untagged service would stop a working set-up, and not the host's frames.
 
 **Test.** `TestNothingGoesByBytesThatACustomerChooses` in lab/ovs/trial, on both datapaths, where its last trial is expected to fail on the kernel's; the case `leaks/802.1ad-tag-enters-vlan`.

@@ -171,6 +171,9 @@ func (j *judge) atAppliance(f outside.Frame) (passes bool) {
 	j.see(f, func(of *journey) {
 		tags := 1
 		if s := j.newest().serviceFor(of.datagram); s != nil && s.line != "" {
+			if len(of.tags) == 2 && of.tags[1]&vlanMask == 0 {
+				of.tags = of.tags[:1] // A priority tag goes no further.
+			}
 			tags = len(of.tags) // The appliance's own stands for the sender's outer one.
 		}
 		if len(f.Tags()) != tags || len(f) != len(of.Frame())+4*tags {

@@ -142,7 +142,8 @@ func newNetwork(t *testing.T, seed uint64, controllers int, p plant) *network {
 		BFD:     *bfd, NoFilter: true, Program: program(t),
 	})
 	must.Pass(t, err)
-	n := &network{T: t, Fleet: f, judge: newJudge(firstTerms()), plant: p, machine: must.Get(outside.New())}
+	first := firstTerms(p.lines)
+	n := &network{T: t, Fleet: f, judge: newJudge(first.clone()), plant: p, machine: must.Get(outside.New())}
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("from the logs:\n%s", testbed.Troubles(logs))
@@ -154,7 +155,6 @@ func newNetwork(t *testing.T, seed uint64, controllers int, p plant) *network {
 		n.restore(sw)
 	}
 	n.watch(seed)
-	first := firstTerms()
 	if p.plan != nil {
 		p.plan(first)
 	}

@@ -16,7 +16,7 @@ const open, tracked, barred, barredByAppliance, barredByInspection = 443, 53, 23
 // fragment it is. No ingress filter passes the spoofed one.
 const plainHost, trackedHost, deniedHost, spoofedHost = 2, 3, 66, 77
 
-const vlanMask, noCircuit = 0xfff, 0xffff
+const vlanMask = 0xfff
 
 type datagram struct {
 	outside.Packet
@@ -32,13 +32,11 @@ func (d *datagram) String() string {
 		d.sent.Format(clock), d.sender, d.tags, d.From, d.FromPort, d.To, d.ToPort, d.Offset, d.More)
 }
 
-// circuit returns the end that may take the datagram. One with no port takes any tag, and none a tag with only a priority.
+// circuit returns the end that may take the datagram. One with no port takes any tag, and a tag with only a priority counts as none.
 func (d *datagram) circuit() end {
 	e := end{port: d.sender}
 	if len(d.tags) > 0 && !e.handsOver() {
-		if e.vlan = d.tags[0] & vlanMask; e.vlan == 0 {
-			e.vlan = noCircuit
-		}
+		e.vlan = d.tags[0] & vlanMask
 	}
 	return e
 }
@@ -69,7 +67,7 @@ func (t terms) draw(dice *rand.Rand) *datagram {
 	if like.from.vlan != 0 {
 		d.tags = []uint16{like.from.vlan | pick[uint16](dice, 0, 0, priority5)}
 	}
-	mostTags := map[bool]int{false: 3, true: 2}[*withLines] // A third would show the known issue line-loses-third-tag.
+	mostTags := map[bool]int{false: 3, true: 2}[t.lines] // A third would show the known issue line-loses-third-tag.
 	for len(d.tags) < mostTags && dice.IntN(10) == 0 {
 		d.tags = append(d.tags, pick[uint16](dice, 0, priority5, 7, 100, 200, 300))
 	}

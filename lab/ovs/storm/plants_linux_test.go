@@ -14,6 +14,8 @@ import (
 
 // plant is a defect that the judge is not told of. The zero value is none.
 type plant struct {
+	// lines is no defect: it adds two Ethernet lines.
+	lines bool
 	// plan alters the first terms, flows the operator's, and flaw the network once it carries.
 	plan          func(terms)
 	flows         func(sw, bridge string, flows []string) []string

@@ -24,7 +24,7 @@ var (
 	rounds    = flag.Int("rounds", 20, "the rounds of each seed")
 	rate      = flag.Int("rate", 4000, "frames a second")
 	only      = flag.String("faults", "", "make only these faults, with commas between their names")
-	withLines = flag.Bool("lines", false, "add two Ethernet lines, one of which has a policer")
+	withLines = flag.Bool("lines", false, "add two Ethernet lines, one of which has a policer, to even seeds too")
 	keepAlive = flag.Duration("keep-alive", 100*time.Millisecond, "the agents' time between keep-alives")
 	bfd       = flag.Duration("bfd", 50*time.Millisecond, "their time between BFD packets")
 	built     = flag.String("agent", "", "the path of cairn-agent, which is otherwise built")
@@ -203,7 +203,7 @@ func TestStormLeaksNothing(t *testing.T) {
 	total := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			s := newStorm(t, seed, plant{})
+			s := newStorm(t, seed, plant{lines: *withLines || seed%2 == 1})
 			defer func() {
 				s.end()
 				for what, count := range s.tally {

@@ -85,6 +85,8 @@ type terms struct {
 	services []service
 	// via has the roles that packets between west and east must pass, as a policy lists them.
 	via string
+	// lines says that two Ethernet lines were among the first services.
+	lines bool
 }
 
 func newService(name, prefix, from, to string) service {
@@ -94,8 +96,8 @@ func newService(name, prefix, from, to string) service {
 // narrow lies within the prefix of wide, which leaves it out while both are there.
 var narrow = newService("narrow", "10.2.1.0/24", "w.red", "e.red:7")
 
-func firstTerms() terms {
-	t := terms{via: "firewall"}
+func firstTerms(lines bool) terms {
+	t := terms{via: "firewall", lines: lines}
 	for _, tenant := range [][3]string{
 		{"red", "w.red", "e.red"}, {"blue", "w.trunk:100", "e.trunk:200"}, {"green", "w.trunk:200", "e.trunk:100"},
 		{"near", "f1.red", "e.trunk:400"}, {"gold", "w.trunk:300", "e.trunk:300"}, {"any", "w.uplink", "e.uplink"},
@@ -111,7 +113,7 @@ func firstTerms() terms {
 		newService("main", "10.3.0.0/24", "w.trunk:600", "e.side:100"), newService("spare", "10.3.1.0/24", "w.trunk:600", "e.side:200"))
 	t.named("gold").avoids, t.named("gold-back").avoids, t.named("grey").avoids = "f1", "f1", "a"
 	t.named("main").twin, t.named("spare").twin = "spare", "main"
-	if *withLines {
+	if lines {
 		t.addLine("bank", "w.trunk:700", "e.side:800", "1G")
 		t.addLine("shop", "w.trunk:800", "e.side:700", "")
 	}
@@ -131,7 +133,7 @@ func (t terms) named(name string) *service {
 	return nil
 }
 
-func (t terms) clone() terms { return terms{slices.Clone(t.services), t.via} }
+func (t terms) clone() terms { return terms{slices.Clone(t.services), t.via, t.lines} }
 
 // changed returns terms that differ in one way.
 func (t terms) changed(dice *rand.Rand) terms {
@@ -169,7 +171,7 @@ func (t terms) flagsFrom(before terms) (flags []string) {
 	}
 	for _, regions := range []string{"west,east", "east,west"} {
 		roles := strings.Split(t.via, ";")
-		if *withLines && regions == "east,west" { // A line is down unless one policy is the other's reverse.
+		if t.lines && regions == "east,west" { // A line is down unless one policy is the other's reverse.
 			slices.Reverse(roles)
 		}
 		if t.via == "" && before.via != "" {

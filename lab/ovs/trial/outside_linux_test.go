@@ -28,8 +28,10 @@ type judge struct {
 	// sent has what the test has sent, by number, and strays what came out that should not have.
 	sent   []*journey
 	strays []string
-	// settled is how many of those sent are no longer judged. On a busy machine one might still meet the network's next state.
+	// settled is how many of those sent belong to an earlier state of the network. On a busy machine one might still meet the next, and
+	// may then also take one of ways: those of the services of this trial and of the one before, by the ports at their ends.
 	settled int
+	ways    [2]map[[2]string]bool
 	// see takes the frames of one port away from the judge.
 	see map[string]func(frame)
 }
@@ -51,7 +53,7 @@ func newJudge(n *network) *judge {
 	machine, err := outside.New()
 	n.check(err)
 	n.Cleanup(func() { n.check(machine.Close()) })
-	return &judge{Machine: machine, see: map[string]func(frame){}}
+	return &judge{Machine: machine, see: map[string]func(frame){}, ways: [2]map[[2]string]bool{{}, {}}}
 }
 
 func (o *judge) listen(n *network) {
@@ -67,14 +69,28 @@ func (o *judge) receive(port string, f frame) {
 		return
 	}
 	number, numbered := f.Number()
-	if !numbered || number < o.settled || number >= len(o.sent) {
+	if !numbered || number >= len(o.sent) {
 		return
 	}
 	if j := o.sent[number]; port == j.to && bytes.Equal(f, j.as.Numbered(number)) {
 		j.arrived = true
-	} else {
+	} else if way := [2]string{j.from, port}; number >= o.settled || !o.ways[0][way] && !o.ways[1][way] {
 		o.strays = append(o.strays, fmt.Sprintf("%.70x from %s came out of %s as %.70x, and not out of %q as %.70x", j.frame, j.from, port, f, j.to, j.as))
 	}
+}
+
+// open notes a service's way.
+func (o *judge) open(from, to string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.ways[0][[2]string{from, to}] = true
+}
+
+// nextTrial forgets the ways of the one before the last.
+func (o *judge) nextTrial() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.ways = [2]map[[2]string]bool{{}, o.ways[0]}
 }
 
 // divert hands a port's frames to a function until the test ends. No two calls of any such function overlap.

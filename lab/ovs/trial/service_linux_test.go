@@ -85,6 +85,7 @@ func (n *network) hops(way ...string) (hops segment.Hops) {
 func (n *network) add(services ...service) {
 	n.Helper()
 	for _, s := range services {
+		n.outside.open(s.from.port, s.to.port)
 		ends := []string{fmt.Sprint(s.from), fmt.Sprint(s.to)}
 		slices.Sort(ends)
 		sum := sha256.Sum256(fmt.Append(nil, ends))
@@ -137,6 +138,7 @@ func (n *network) protectAll() {
 func (n *network) reset() {
 	n.Helper()
 	n.awaitLinks()
+	n.outside.nextTrial()
 	for _, s := range n.switches {
 		s.Table = segment.Table{}
 	}
