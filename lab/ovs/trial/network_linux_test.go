@@ -180,10 +180,10 @@ func (n *network) wire() {
 		s := n.switches[name]
 		for _, port := range ports {
 			toOutside(s, port)
-			s.Ports[port] = pipeline.Port{Number: s.adopt(port, ""), MTU: guarded(pipeline.LinkMTU)}
+			s.Ports[port] = pipeline.Port{Number: s.adopt(port, ""), MTU: guardedMTU()}
 		}
 		screen := s.filter("screen", screenPort, veth)
-		s.Ports["red"] = pipeline.Port{Number: s.Ports["red"].Number, Screen: screen, MTU: guarded(pipeline.LinkMTU)}
+		s.Ports["red"] = pipeline.Port{Number: s.Ports["red"].Number, Screen: screen, MTU: guardedMTU()}
 		s.Handover = pipeline.Port{Number: s.patch("handover", "br0", handoverPort), Screen: screen}
 	}
 	for _, name := range uplinks {
@@ -197,7 +197,7 @@ func (n *network) wire() {
 		s.alter(far, func(l *pipeline.Link) { l.Twin = s.patch("link-twin", "br0", linkTwin) })
 	}
 	fw.Waypoint.Filter = fw.filter("waypoint", waypointPort, veth)
-	fw.Waypoint.MTU = guarded(pipeline.LinkMTU)
+	fw.Waypoint.MTU = guardedMTU()
 	for i, port := range []string{"to", "from"} {
 		toOutside(fw, port)
 		fw.appliance[i] = fw.adopt(port, "")
@@ -208,10 +208,10 @@ func (n *network) wire() {
 	n.check(ip(n.outside.Space, lines))
 }
 
-// guarded returns what the pipeline is to know of a port's MTU.
-func guarded(mtu pipeline.MTU) pipeline.MTU {
+// guardedMTU returns what the pipeline is to know of a port's MTU.
+func guardedMTU() pipeline.MTU {
 	if testbed.InUserSpace() {
-		return mtu
+		return pipeline.LinkMTU
 	}
 	return 0
 }
@@ -228,7 +228,7 @@ func (s *node) link(port, neighbour string, in, out pipeline.Token) {
 	}
 	a := s.towards[neighbour]
 	s.Adjacencies[a] = append(s.Adjacencies[a], port)
-	s.Links[port] = pipeline.Link{Number: s.adopt(port, ""), Admit: []pipeline.Token{in}, Stamp: out, Note: []byte(neighbour), MTU: guarded(pipeline.LinkMTU)}
+	s.Links[port] = pipeline.Link{Number: s.adopt(port, ""), Admit: []pipeline.Token{in}, Stamp: out, Note: []byte(neighbour), MTU: guardedMTU()}
 	if neighbour != "stranger" {
 		s.ip = append(s.ip, port)
 	}
