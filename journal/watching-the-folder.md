@@ -39,8 +39,34 @@ So the four stamps cost about 14 µs a sync. On ext4 the mean rose by 65 µs, wh
 
 The case of many changes was also run with five forms of `rsync`, with and without `--inplace`, and each stopped the controller. My first run seemed to miss `rsync -a`. In ten more it did so once: `rsync` had skipped the log, whose size and second were the copy's, and replaced only the kept blocks.
 
+## When only the time differs
+
+That choice let [`touch` stop all seven](bugs/touch-stops-controllers.md). A time cannot tell `touch` from a write, so the bytes must. Again only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Ignore the time | An old copy of a segment has the same size, since segments are filled beforehand. The log's own check would see only its newest frame. |
+| Accept a time that is ours, cut to whole seconds | Cures `cpio -a`, but not `touch`, and passes a copy from the same second. |
+| Have the store check itself, as `inspect` does | Costs nothing until it is needed. But then it builds a second view in memory on all seven at once, and races with the writer. |
+| Checksum whole files, in the background | Leaves a time after each start and each write in which a `touch` still stops the controller. |
+| **A CRC-32C of each 4 KiB page, taken from the bytes as they are read or written** | Chosen: `vfs.sums`. |
+
+Pages that the controller has never seen are not compared: the stale tail of a view's file, or of a spare segment. Nothing that it knows rests on them.
+A page that is read or written in part is read back for the rest. The file's stamp is taken before the comparison, so a write during that shows the next time.
+
+On three cores of a busy shared machine, with the cache warm:
+
+| | Before | After |
+|---|---|---|
+| An append of 3 KB and its sync on tmpfs, µs, three runs of 3,000 | 14.3, 13.8, 15.3 | 18.0, 18.3, 20.2 |
+| The same on disk | 399, 307, 399 | 390, 396, 410 |
+| `store.Open` of a view of 50 MB and a log of 19 MB, ms, seven runs each in turn | with no watch: median 401, 345 to 471 | median 383, 328 to 475 |
+| Comparing that log, and that view, after a `touch`, ms | | 5.5, and 8.1 |
+
+The start checksums 69 MB. To read and checksum them took 14 ms in the last row, which bounds that work. It does not show in the spread of the starts.
+
 ## Left
 
 - Until it is noticed, a tenth of a second at most, the change counts as one of the two faults. No check can do better than that in kind, since the copy may come just after a receipt.
 - A write that keeps the size and puts our time back, or one to the block device beneath, shows only at the next start or `inspect`. So may a few bytes written into the log's current segment in the same tick as our own.
-- A file system that moves a file's time after the write has returned would stop the controller for nothing. Only ext4 and tmpfs were tried.
+- A file system that moves a file's time after the write has returned would have the segment read again at each sync. Only ext4 and tmpfs were tried.

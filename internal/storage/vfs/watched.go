@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ var ErrChanged = errors.New("was deleted, replaced or written from outside while
 // the folder's place.
 //
 // It knows each file's [Stamp], and compares that before it changes the file, since its own write would hide another's.
+// If only the time differs, as after touch or a backup that puts times back, the file's bytes decide.
 type Watched struct {
 	FS
 	dir   string
@@ -28,6 +30,8 @@ type Watched struct {
 	idle sync.Cond
 	// stamps has the folder and those of its vital files that exist, by path. It is nil while nothing is watched.
 	stamps map[string]Stamp
+	// sums has an entry for each vital file that has been opened, under each name that it has been given since.
+	sums map[string]*sums
 	// busy has the paths that are being changed or compared.
 	busy    map[string]bool
 	changed error
@@ -35,7 +39,7 @@ type Watched struct {
 
 // Watch returns a disk that watches a folder, and the files in it whose names are vital.
 func Watch(disk FS, dir string, vital func(name string) bool) *Watched {
-	w := &Watched{FS: disk, dir: filepath.Clean(dir), vital: vital, busy: map[string]bool{}}
+	w := &Watched{FS: disk, dir: filepath.Clean(dir), vital: vital, sums: map[string]*sums{}, busy: map[string]bool{}}
 	w.idle.L = &w.mu
 	return w
 }
@@ -65,6 +69,7 @@ func (w *Watched) begin(stamps map[string]Stamp) {
 	defer w.mu.Unlock()
 	if w.stamps = stamps; stamps != nil {
 		w.changed = nil
+		clear(w.sums)
 	}
 }
 
@@ -122,11 +127,59 @@ func (w *Watched) stamp(path string) (Stamp, error) {
 func (w *Watched) compare(path string) error {
 	found, err := w.stamp(path)
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	if err == nil && w.changed == nil && w.stamps != nil && found != w.stamps[path] {
-		w.changed = fmt.Errorf("%s %w", path, ErrChanged)
+	known, watching, changed := w.stamps[path], w.stamps != nil, w.changed
+	w.mu.Unlock()
+	if err != nil || changed != nil || !watching || found == known {
+		return errors.Join(err, changed)
 	}
-	return errors.Join(err, w.changed)
+	same := false
+	if known.Modified = found.Modified; found == known {
+		if same, err = w.hasItsBytes(path); err != nil {
+			return err
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !same && w.changed == nil {
+		w.changed = fmt.Errorf("%s %w", path, ErrChanged)
+	} else if same && w.stamps != nil {
+		w.stamps[path] = found // This is from before the reading, so a write during that shows the next time.
+	}
+	return w.changed
+}
+
+func (w *Watched) hasItsBytes(path string) (bool, error) {
+	f, err := w.FS.Open(path)
+	if err != nil {
+		return false, err
+	}
+	defer f.Close()
+	return w.sumsOf(path).match(f)
+}
+
+func (w *Watched) sumsOf(path string) *sums {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.sums[path] == nil {
+		w.sums[path] = new(sums)
+	}
+	return w.sums[path]
+}
+
+// share gives a second name the checksums of a first.
+func (w *Watched) share(from, to string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.sums, filepath.Clean(to))
+	if s := w.sums[filepath.Clean(from)]; s != nil {
+		w.sums[filepath.Clean(to)] = s
+	}
+}
+
+func (w *Watched) forget(path string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.sums, filepath.Clean(path))
 }
 
 // note takes a file as it is after a change of our own.
@@ -197,37 +250,78 @@ func (w *Watched) byName(do func() error, paths ...string) error {
 }
 
 // Create implements [FS].
-func (w *Watched) Create(path string) (File, error) { return w.open(w.FS.Create, path) }
+func (w *Watched) Create(path string) (File, error) {
+	return w.openToWrite(path, func() (File, error) {
+		f, err := w.FS.Create(path)
+		if err == nil {
+			w.forget(path)
+		}
+		return f, err
+	})
+}
 
 // Edit implements [FS].
-func (w *Watched) Edit(path string) (File, error) { return w.open(w.FS.Edit, path) }
+func (w *Watched) Edit(path string) (File, error) {
+	return w.openToWrite(path, func() (File, error) { return w.FS.Edit(path) })
+}
+
+// Open implements [FS].
+func (w *Watched) Open(path string) (File, error) {
+	paths := w.vitalOf(path)
+	w.claim(paths...)
+	defer w.release(paths...)
+	f, err := w.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return w.watch(f, path), nil
+}
 
 // Rename implements [FS].
 func (w *Watched) Rename(from, to string) error {
-	return w.byName(func() error { return w.FS.Rename(from, to) }, from, to)
+	return w.byName(func() error {
+		err := w.FS.Rename(from, to)
+		if err == nil {
+			w.share(from, to)
+			w.forget(from)
+		}
+		return err
+	}, from, to)
 }
 
 // Link implements [FS].
 func (w *Watched) Link(from, to string) error {
-	return w.byName(func() error { return w.FS.Link(from, to) }, from, to)
+	return w.byName(func() error {
+		err := w.FS.Link(from, to)
+		if err == nil {
+			w.share(from, to)
+		}
+		return err
+	}, from, to)
 }
 
 // Remove implements [FS].
 func (w *Watched) Remove(path string) error {
-	return w.byName(func() error { return w.FS.Remove(path) }, path)
+	return w.byName(func() error {
+		err := w.FS.Remove(path)
+		if err == nil {
+			w.forget(path)
+		}
+		return err
+	}, path)
 }
 
-func (w *Watched) open(open func(string) (File, error), path string) (File, error) {
+func (w *Watched) openToWrite(path string, open func() (File, error)) (File, error) {
 	var opened File
 	err := w.byName(func() error {
-		f, err := open(path)
+		f, err := open()
 		if err == nil {
-			opened = f
+			opened = w.watch(f, path)
 		}
 		return err
 	}, path)
 	if err == nil {
-		return watchedFile{opened, w, w.vitalOf(path)}, nil
+		return opened, nil
 	}
 	if opened != nil {
 		_ = opened.Close() // err is the cause to report.
@@ -235,17 +329,34 @@ func (w *Watched) open(open func(string) (File, error), path string) (File, erro
 	return nil, err
 }
 
-type watchedFile struct {
-	File
-	disk *Watched
-	// paths has the file's, if it is vital.
-	paths []string
+// watch needs a claim on the path, if that is vital.
+func (w *Watched) watch(f File, path string) File {
+	if paths := w.vitalOf(path); paths != nil {
+		return vitalFile{f, w, paths, w.sumsOf(paths[0])}
+	}
+	return f
 }
 
-func (f watchedFile) WriteAt(p []byte, offset int64) (n int, err error) {
+type vitalFile struct {
+	File
+	disk *Watched
+	// paths has only the file's.
+	paths []string
+	sums  *sums
+}
+
+func (f vitalFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if failed := f.sums.learn(f.File, p[:n], offset, false); failed != nil {
+		return 0, failed
+	}
+	return n, err
+}
+
+func (f vitalFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.disk.change(f.paths, func() (err error) {
 		n, err = f.File.WriteAt(p, offset)
-		return err
+		return cmp.Or(f.sums.learn(f.File, p[:n], offset, true), err)
 	})
 	return n, err
 }

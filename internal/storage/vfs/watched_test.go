@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,7 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
-// watched returns a locked folder with one vital file, which was last written an hour ago.
+// watched returns a locked folder with one vital file, which was last written an hour ago, and has been read.
 func watched(t *testing.T) (disk *vfs.Watched, dir, file string) {
 	dir = filepath.Join(t.TempDir(), "data")
 	file = filepath.Join(dir, "vital")
@@ -22,6 +23,7 @@ func watched(t *testing.T) (disk *vfs.Watched, dir, file string) {
 	disk = vfs.Watch(vfs.OS{}, dir, func(name string) bool { return strings.HasPrefix(name, "vital") })
 	lock := must.Get(disk.Lock(filepath.Join(dir, "lock")))
 	t.Cleanup(func() { must.Pass(t, lock.Close()) })
+	must.Get(vfs.ReadFile(disk, file))
 	return disk, dir, file
 }
 
@@ -80,4 +82,42 @@ func TestOwnWritesAndHarmlessOnesAreNoChange(t *testing.T) {
 		})
 	}
 	writers.Wait()
+}
+
+// Reads, writes and new names come in any order and at any offset, with a new time after each. Then one byte that has been seen is changed.
+func TestANewTimeIsNoChangeButANewByteIs(t *testing.T) {
+	for seed := range uint64(60) {
+		random, dir := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
+		file := filepath.Join(dir, "vital")
+		must.Pass(t, os.WriteFile(file, slices.Repeat([]byte("before"), 1+random.IntN(100_000)), 0o600))
+		disk := vfs.Watch(vfs.OS{}, dir, func(name string) bool { return strings.HasPrefix(name, "vital") })
+		defer must.Get(disk.Lock(filepath.Join(dir, "lock"))).Close()
+		retime := func() { must.Pass(t, os.Chtimes(file, time.Time{}, time.Unix(random.Int64N(1<<31), 0))) }
+		var seen []int64
+		for range 12 {
+			retime()
+			open, use := disk.Open, vfs.File.ReadAt
+			if random.IntN(2) == 0 {
+				open, use = disk.Edit, vfs.File.WriteAt
+			}
+			f := must.Get(open(file))
+			p, offset := slices.Repeat([]byte{byte(random.Int())}, 1+random.IntN(1<<random.IntN(15))), random.Int64N(must.Get(f.Size())+9000)
+			retime()
+			if n, _ := use(f, p, offset); n > 0 {
+				seen = append(seen, offset+random.Int64N(int64(n)))
+			}
+			must.Pass(t, errors.Join(f.Close(), disk.Verify()))
+			if spare := filepath.Join(dir, "spare"); random.IntN(3) == 0 {
+				must.Pass(t, errors.Join(disk.Link(file, spare), disk.Remove(file), disk.Rename(spare, file+"2")))
+				file += "2"
+			}
+		}
+		content := must.Get(os.ReadFile(file))
+		content[seen[random.IntN(len(seen))]]++
+		must.Pass(t, os.WriteFile(file, content, 0o600))
+		retime()
+		if err := disk.Verify(); !errors.Is(err, vfs.ErrChanged) {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }
