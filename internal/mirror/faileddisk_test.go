@@ -74,6 +74,37 @@ func TestAnArchiveOpensAfterItsTrustFilesWerePutBackAnEpoch(t *testing.T) {
 	awaitEpoch2(t, own)
 }
 
+func TestAMirrorStartsFromTrustFilesThatAreOlderThanItsArchive(t *testing.T) {
+	for name, leapt := range map[string]bool{"the controllers tell": false, "its view tells": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := sample(t)
+			m := follow(t, cluster, true)
+			own, archived := filepath.Join(m.dir, config.TrustFile), filepath.Join(m.dir, config.ArchiveFolder, config.TrustFile)
+			founding := must.Get(config.ReadTrust(own))
+			if m.enterEpoch2(cluster); leapt { // The view that it then writes has the rosters, so it needs no controller.
+				m.stop()
+				cluster.UnseenPortDown("hub", "1")
+				cluster.Certify()
+				m.start()
+				m.await(cluster.Head.Header.Version(), false)
+				for _, s := range cluster.Servers {
+					s.Stop()
+				}
+			}
+			m.stop()
+			must.Pass(t, errors.Join(config.SaveTrust(own, founding), config.SaveTrust(archived, founding)))
+			m.start()
+			awaitEpoch2(t, archived)
+			awaitEpoch2(t, own)
+			m.await(cluster.Head.Header.Version(), leapt)
+			must.Eventually(t, func() error {
+				_, err := m.History(t.Context(), "w", "1", 0, 10)
+				return err
+			})
+		})
+	}
+}
+
 // enterEpoch2 returns once the archive has written blocks of that epoch.
 func (m *running) enterEpoch2(cluster *standin.Cluster) {
 	last, _ := cluster.Remove(7)

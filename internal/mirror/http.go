@@ -82,6 +82,9 @@ func (m *Mirror) healthy() error {
 }
 
 func (m *Mirror) ready() error {
+	if m.awaited != 0 {
+		return m.awaiting()
+	}
 	if fresh, _ := m.ring.Fresh(); !fresh {
 		return errors.New("stale: " + cmp.Or(m.status().Why, "this mirror has not run for a while"))
 	}

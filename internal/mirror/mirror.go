@@ -54,6 +54,8 @@ type Mirror struct {
 	metrics  *metrics
 	rosters  rosters
 	volume   volume.Point
+	// awaited, unless 0, is the epoch that the lineage must reach before the archive can be opened.
+	awaited uint64
 	// claimed is what the archive last said that it lacks.
 	claimed atomic.Pointer[pb.ArchiveClaim]
 	// leapt wakes the filler.
@@ -93,7 +95,7 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 	if err != nil {
 		return nil, err
 	}
-	head, err := m.firstHead(lineage)
+	head, lineage, err := m.firstHead(lineage)
 	if err != nil {
 		return nil, err
 	}
@@ -113,13 +115,27 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 	return m, nil
 }
 
-func (m *Mirror) firstHead(lineage *cert.Lineage) (head durable.Head, err error) {
+// firstHead opens the archive, and returns the version and the lineage to start from. If the trust files are older than the archive,
+// it takes the rosters that the archive's view has. If those do not do either, the archive stays shut until the controllers have told the rest.
+func (m *Mirror) firstHead(lineage *cert.Lineage) (head durable.Head, _ *cert.Lineage, err error) {
 	if m.config.Archive {
-		if m.archive, head, err = archive.Open(vfs.OS{}, m.config.DataDir, lineage, archive.DefaultStretch); err != nil || head.View != nil {
-			return head, err
-		}
+		m.archive, head, err = archive.Open(vfs.OS{}, m.config.DataDir, lineage, archive.DefaultStretch)
 	}
-	return m.founding()
+	if ahead, is := errors.AsType[archive.Ahead](err); is {
+		if longer, err := lineage.Join(ahead.Stored); err == nil && longer != lineage {
+			return m.firstHead(longer)
+		}
+		m.awaited = ahead.Epoch
+		m.log.Warn(m.awaiting().Error())
+	} else if err != nil || head.View != nil {
+		return head, lineage, err
+	}
+	head, err = m.founding()
+	return head, lineage, err
+}
+
+func (m *Mirror) awaiting() error {
+	return fmt.Errorf("the trust file is older than the archive, which stays shut until a controller in that file tells of epoch %d; if none is left, give the mirror a reader's present trust file", m.awaited)
 }
 
 func (m *Mirror) founding() (head durable.Head, _ error) {
@@ -134,10 +150,15 @@ func (m *Mirror) founding() (head durable.Head, _ error) {
 // Address returns where the API and the console are served.
 func (m *Mirror) Address() string { return m.listener.Addr().String() }
 
+// restart ends a run of the mirror, which must open its archive again by another way to the newest roster.
+type restart struct{ way *cert.Lineage }
+
+func (restart) Error() string { return "the archive must be opened again" }
+
 // Run follows the cluster and serves until ctx ends, when it returns nil.
 func (m *Mirror) Run(ctx context.Context) error {
 	err := m.run(ctx)
-	found, ok := errors.AsType[straighter](err)
+	found, ok := errors.AsType[restart](err)
 	if !ok {
 		return err
 	}
@@ -174,7 +195,8 @@ func (m *Mirror) run(ctx context.Context) error {
 	chores := []func(context.Context){m.keepTrust}
 	if m.archive != nil {
 		group.Go(func() error { return m.claim(running) })
-		chores = append(chores, m.flush, m.fill, m.scrub)
+		group.Go(func() error { return m.flush(running) })
+		chores = append(chores, m.fill, m.scrub)
 	}
 	for _, tend := range chores {
 		group.Go(func() error {

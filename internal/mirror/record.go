@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/follow"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -45,12 +47,14 @@ func (m *Mirror) advanced(step follow.Step) error {
 	return nil
 }
 
-// flush writes the archive until ctx ends. While it cannot, the mirror goes on, and the controllers keep the blocks.
-func (m *Mirror) flush(ctx context.Context) {
+// flush writes the archive until ctx ends, or another mirror has its folder. While it cannot write, the mirror goes on, and the controllers keep the blocks.
+func (m *Mirror) flush(ctx context.Context) error {
 	for rest, failing := flushEvery, false; elapsed.Pause(ctx, rest); {
 		began := time.Now()
 		err := m.archive.Flush()
 		switch {
+		case errors.Is(err, vfs.ErrLocked):
+			return err
 		case err != nil && !failing:
 			m.log.Error("the archive takes no more versions for now; reads go on", "error", err)
 		case err == nil && failing:
@@ -60,6 +64,7 @@ func (m *Mirror) flush(ctx context.Context) {
 			rest += min(retryEase*time.Since(began), time.Minute)
 		}
 	}
+	return nil
 }
 
 // linksIn returns the links among a version's differences.
@@ -79,6 +84,9 @@ func linkAfter(l *pb.LinkDifference) *pb.LinkInfo {
 func (m *Mirror) entered(lineage *cert.Lineage) error {
 	m.log.Info("entered a new epoch", "epoch", lineage.Roster().Epoch, "controllers", lineage.Roster().N())
 	m.keepRoster(lineage, true)
+	if m.awaited != 0 && lineage.Roster().Epoch >= m.awaited {
+		return restart{lineage}
+	}
 	return nil
 }
 
@@ -139,7 +147,7 @@ func (m *Mirror) saveArchivedTrust() error {
 	return nil
 }
 
-// prepareFlush fails while the archive must take no block. A start would refuse one of an epoch that it has no roster for.
+// prepareFlush fails while the archive must take no block. A start would have to wait for the controllers after one of an epoch that it has no roster for.
 func (m *Mirror) prepareFlush() error {
 	if err := m.volume.Check(); err != nil {
 		return err

@@ -17,12 +17,7 @@ import (
 // seekEvery is how often a mirror that has crossed asks for them.
 const seekEvery = time.Minute
 
-// straighter ends a run of the mirror, which has found that way to its newest roster.
-type straighter struct{ way *cert.Lineage }
-
-func (straighter) Error() string { return "the archive has followed a rival history" }
-
-// seekStraighter returns a straighter if any controller shows one.
+// seekStraighter returns a restart if any controller shows a straighter way.
 func (m *Mirror) seekStraighter(ctx context.Context, taken *cert.Lineage) (found error) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
@@ -31,7 +26,7 @@ func (m *Mirror) seekStraighter(ctx context.Context, taken *cert.Lineage) (found
 	for _, controller := range m.follower.Controllers() {
 		calls.Go(func() {
 			if way := controller.Straighter(ctx, taken); way != nil {
-				first.Do(func() { found = straighter{way} })
+				first.Do(func() { found = restart{way} })
 				cancel()
 			}
 		})

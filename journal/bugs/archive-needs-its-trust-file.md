@@ -12,6 +12,6 @@ And if that file was put back from before such a change, as a tool for configura
 **Fix** (the same model). A start goes by the newer of the two, which must descend from the same founders, and the archive waits only for its own copy. Each flush compares that with the roster in use, which replaces the guess that a stalled archive is on a new disk.
 So a copy that is put back under a running mirror is written again.
 
-**Left.** If both files are put back while the mirror is stopped, and the later logs stay, it still refuses to start. The error now says what to copy. The seventh release also refuses if the trust file alone is behind, so copy a new one before going back.
+**Left.** If both files were put back while the mirror was stopped, it still [refused to start](mirror-refuses-old-trust-files.md). The seventh release also refuses if the trust file alone is behind, so copy a new one before going back.
 
 **Tests.** `TestAnArchiveOpensAfterItsTrustFilesWerePutBackAnEpoch`; `lab/cases/ops/archive-needs-its-trust-file`. `TestAMirrorWithAnArchiveOutlastsTheFailureOfItsOwnTrustFile` demanded that the archive stop, and now demands that it go on.

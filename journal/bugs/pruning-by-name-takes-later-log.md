@@ -2,22 +2,16 @@
 
 **Found by** a model, as a tester who wrote none of the code, on the real programs. **Area:** saved.
 
-**How it showed.** While a mirror was away, the plan changed six times and the cluster was recovered. The mirror filled its gap, with these files among others:
+**How it showed.** An operator deleted an archive's files in the order of their names, up to a view, as the manual says. A log that followed the view went too, with a change of the plan in it.
 
-```
-00000002-1799607007460999-2-9.recovery
-00000002-1799607007461000-2-10.log
-00000002-1799607007461000-2-8.view
-```
+**Promise.** Pruning up to a view is safe. **Class:** loss.
 
-The manual says that it is [safe to delete](../../docs/operating/mirror.md#its-size) the files in the order of their names, up to some `.view`. Doing so up to this view took the log that follows it.
-The 92 versions from the recovery to the mirror's return could no longer be read, and `history` lacked a change of the plan among them. With two changes in place of six, nothing was lost.
+**Cause.** The names of files that fill a gap have an epoch and a part that are not padded, so `-10.log` sorts before `-8.view`. There were two more ways, found by reading: epoch 10 sorts before epoch 9, and `N-V-1-1.log` before the `N-V.view` that it follows.
 
-The controllers give such blocks again while they keep them, by default for about 25 minutes. The case stops them, since an operator prunes much later. A second archive would mend the gap.
+**Fix** (another model). `Archive.arrange` gives such a view and its followers new parts of one width. It runs before each file that fills a gap, and at a start, so stored archives are mended too. It renames the last first, so a crash keeps their order.
+At first that also served for the third way, but an old test showed that a view then changed its name in plain use. So a view with no log now leaves the next number free for it.
+Padding was turned down: earlier releases skip a file whose name they would not have written, so the way back would lose them. Nor would it help the third way, or stored archives.
 
-**Cause.** `file.name` (`internal/mirror/archive`) pads a file's number and version, but not the epoch and part of one that fills a gap. So the order of names is not that of `file.compare` when the part passes 9 or 99.
-By reading, a patch that starts at a plain view's own version also comes before that view, since `-` sorts before `.`. That takes two leaps in a row.
+**Cost.** A listing of the folder for each file that fills a gap. A read that meets a file just as it is renamed fails, and can be repeated.
 
-**Open.** I would give `cairn mirror` a flag that prunes up to a time, in the order of `file.compare`. Failing that, pad the new names, and have the manual stop only at a view whose name has two numbers and whose next file is a log.
-
-**Test.** `lab/cases/saved/pruning-by-name-takes-later-log`.
+**Tests.** `lab/cases/saved/pruning-by-name-takes-later-log`; `TestArrangedFilesKeepTheirOrderAndSortAfterTheirViews`, `TestPruningUpToAViewKeepsTheGapThatWasFilledAfterIt`, `TestAStoredArchiveIsArrangedWhenItOpens`.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -39,6 +38,17 @@ var kinds = []string{viewKind, logKind, planKind, recoveryKind, looseKind}
 // ErrMissing means that the archive does not hold a version.
 var ErrMissing = errors.New("the archive does not hold the version")
 
+// Ahead refuses to open an archive by a lineage that has yet to reach the epoch of its newest version.
+type Ahead struct {
+	Epoch uint64
+	// Stored is the lineage in its newest view. That may not reach the epoch either.
+	Stored *cert.Lineage
+}
+
+func (a Ahead) Error() string {
+	return fmt.Sprintf("its newest version is of epoch %d, and the trust file is older", a.Epoch)
+}
+
 // Step is certified blocks that have been checked, and what they did.
 type Step struct {
 	From, To durable.Head
@@ -55,7 +65,7 @@ type Archive struct {
 	disk    vfs.FS
 	dir     string
 	stretch int64
-	lock    io.Closer
+	lock    *locking
 	// salvaging makes it read on past a damaged header.
 	salvaging bool
 
@@ -126,7 +136,7 @@ func Open(disk vfs.FS, dir string, lineage *cert.Lineage, stretch int64) (*Archi
 	a.stretch, a.end.Archive = stretch, a
 	head, err := a.reopen(lineage)
 	if err != nil {
-		return nil, durable.Head{}, errors.Join(fmt.Errorf("the archive in %s: %w", dir, err), a.lock.Close())
+		return nil, durable.Head{}, errors.Join(fmt.Errorf("the archive in %s: %w", dir, err), a.lock.release())
 	}
 	return a, head, nil
 }
@@ -143,7 +153,14 @@ func (a *Archive) reopen(lineage *cert.Lineage) (durable.Head, error) {
 			}
 		}
 	}
-	return a.load(lineage)
+	head, err := a.load(lineage)
+	if err != nil {
+		return head, err
+	}
+	if err := a.arrange(); !vfs.IsFull(err) { // The next gap that is filled tries again.
+		return head, err
+	}
+	return head, nil
 }
 
 func (a *Archive) load(lineage *cert.Lineage) (durable.Head, error) {
@@ -163,6 +180,10 @@ func (a *Archive) load(lineage *cert.Lineage) (durable.Head, error) {
 	}
 	if head, a.sinceView, err = a.replay(context.Background(), head, fromView(files, first), newest); err != nil {
 		return head, err
+	}
+	if head.Header.Epoch > lineage.Roster().Epoch {
+		view, err := a.loadView(files[first])
+		return head, cmp.Or[error](err, Ahead{head.Header.Epoch, view.Lineage})
 	}
 	a.tip = versionOf(head)
 	a.base.Store(snapshotOf(head, lineage))
@@ -223,6 +244,7 @@ func (a *Archive) explain(err error) error {
 }
 
 // Flush makes all that was queued durable. If it fails, the archive is stalled until a later one succeeds.
+// It fails with [vfs.ErrLocked] once another process has the folder.
 func (a *Archive) Flush() error {
 	a.writing.Lock()
 	defer a.writing.Unlock()
@@ -236,6 +258,9 @@ func (a *Archive) Flush() error {
 	var err error
 	if a.Prepare != nil {
 		err = a.Prepare()
+	}
+	if err == nil {
+		err = a.lock.hold()
 	}
 	if err == nil && len(queue) > 0 {
 		err = a.keepBase()
@@ -286,16 +311,17 @@ func (a *Archive) Close() error {
 	a.writing.Lock()
 	defer a.writing.Unlock()
 	a.closed = true
-	return errors.Join(err, a.end.closeLog(), a.lock.Close())
+	return errors.Join(err, a.end.closeLog(), a.lock.release())
 }
 
 // unopened returns the archive in dir, which it has neither locked nor read.
 func unopened(disk vfs.FS, dir string) *Archive {
-	return &Archive{disk: zeroing{disk}, dir: dir, survey: newSurvey(), past: past{rebuilding: semaphore.NewWeighted(1)}}
+	lock := &locking{FS: disk, path: filepath.Join(dir, "lock")}
+	return &Archive{disk: zeroing{lock}, lock: lock, dir: dir, survey: newSurvey(), past: past{rebuilding: semaphore.NewWeighted(1)}}
 }
 
-func (a *Archive) takeLock() (err error) {
-	if a.lock, err = a.disk.Lock(filepath.Join(a.dir, "lock")); err != nil {
+func (a *Archive) takeLock() error {
+	if err := a.lock.take(); err != nil {
 		return fmt.Errorf("the archive in %s: %w", a.dir, err)
 	}
 	return nil

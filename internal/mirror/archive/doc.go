@@ -20,8 +20,9 @@
 //
 //	parity: view-size:8, a checksum of each sector, the exclusive or of each stripe's sectors
 //
-// A file that fills a gap is named NUMBER-VERSION-EPOCH-PART, with the number of the file before the gap. Such files come
-// after that one, in order of epoch, version and part. They may repeat blocks that the next file has.
+// A file that fills a gap is named NUMBER-VERSION-EPOCH-PART, with the number of the file before the gap, or of the log that a view lacks. Such files come
+// after that one, in order of epoch, version and part. They may repeat blocks that the next file has. A view is
+// renamed to this form, or to a higher part, if a later file's name would otherwise sort before its own.
 //
 // A NUMBER-VERSION.plan file is a log of one frame, for a change of the plan that the mirror leapt over.
 // Its run has that block, and only the headers of those that lead on to the certificate. For a recovery's version it has such a run for

@@ -42,7 +42,7 @@ func (a *Archive) Patch(at durable.Place) (*Patch, error) {
 	p := &Patch{writer: writer{Archive: a, newest: file{number: files[0].number, epoch: at.Epoch}}}
 	// Only a log tells its epoch. Any other file is before the gap if its version is, and the log before it.
 	before := true
-	for _, f := range files {
+	for i, f := range files {
 		var h extent
 		if f.kind == logKind {
 			if h, err = a.extent(f); err != nil {
@@ -53,7 +53,7 @@ func (a *Archive) Patch(at durable.Place) (*Patch, error) {
 			before = durable.Place{Epoch: h.epoch, Height: f.version}.Compare(at) <= 0
 		}
 		if before = before && (h.epoch != 0 || f.version <= at.Height); before {
-			p.newest.number = f.number
+			p.newest.number = patchNumber(f, files[i+1:])
 		}
 		p.newest.part = max(p.newest.part, f.part)
 	}

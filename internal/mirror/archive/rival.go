@@ -20,7 +20,7 @@ func SetAside(disk vfs.FS, dir string, rival func(epoch uint64) bool) error {
 	if err := a.takeLock(); err != nil {
 		return err
 	}
-	defer a.lock.Close()
+	defer a.lock.release() //nolint:errcheck // Nothing was written to it.
 	files, err := a.files()
 	if err != nil {
 		return err

@@ -77,6 +77,18 @@ func (s *survey) lose(f file, after uint64) {
 	}
 }
 
+// move keeps what is known of a file that has been renamed.
+func (s *survey) move(from, to file) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if h, known := s.logs[from]; known {
+		s.logs[to] = h
+	}
+	s.spoilt[to] = s.spoilt[from]
+	delete(s.logs, from)
+	delete(s.spoilt, from)
+}
+
 func (s *survey) isSpoilt(view file) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

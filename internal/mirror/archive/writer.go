@@ -1,9 +1,7 @@
 package archive
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -11,31 +9,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
-
-// file is a view of a version, a log of the blocks after it, or what made the next version alone.
-type file struct {
-	number, version uint64
-	kind            string
-	// One that fills a gap takes the number of the file before the gap. Epoch and part are 0 for all others.
-	epoch, part uint64
-}
-
-func (f file) name() string {
-	if f.part == 0 {
-		return fmt.Sprintf("%08d-%012d%s", f.number, f.version, f.kind)
-	}
-	return fmt.Sprintf("%08d-%012d-%d-%d%s", f.number, f.version, f.epoch, f.part, f.kind)
-}
-
-func (f file) compare(o file) int {
-	return cmp.Or(cmp.Compare(f.number, o.number), cmp.Compare(f.epoch, o.epoch), cmp.Compare(f.version, o.version), cmp.Compare(f.part, o.part))
-}
-
-func parseName(name string) (f file, ok bool) {
-	_, _ = fmt.Sscanf(name, "%d-%d-%d-%d", &f.number, &f.version, &f.epoch, &f.part) // The last two may be missing.
-	f.kind = filepath.Ext(name)
-	return f, slices.Contains(kinds, f.kind) && f.name() == name
-}
 
 func (a *Archive) path(f file) string { return filepath.Join(a.dir, f.name()) }
 
@@ -79,7 +52,11 @@ func (w *writer) next(kind string, version uint64) (string, error) {
 		if err != nil {
 			return "", err
 		} else if len(files) > 0 {
-			w.newest.number = max(w.newest.number, files[len(files)-1].number)
+			last := files[len(files)-1]
+			if last.kind == viewKind && (kind != logKind || version != last.version) {
+				last.number++ // That is for the log that the view lacks.
+			}
+			w.newest.number = max(w.newest.number, last.number)
 		}
 	}
 	if w.newest.kind, w.newest.version = kind, version; w.newest.epoch == 0 {
@@ -87,7 +64,11 @@ func (w *writer) next(kind string, version uint64) (string, error) {
 	} else {
 		w.newest.part++
 	}
-	return w.path(w.newest), w.closeLog()
+	err := w.closeLog()
+	if err == nil && w.newest.part != 0 {
+		err = w.arrange(&w.newest)
+	}
+	return w.path(w.newest), err
 }
 
 // write writes steps as one frame of a log, or of loose blocks. Only the first may have a view, and then it need not have blocks.

@@ -140,7 +140,7 @@ func (l *Log) Run(ctx context.Context) error {
 	}
 }
 
-// Flush makes all that was added durable, and deletes what is past the budget. What the disk has no room for is left out.
+// Flush makes all that was added durable, and deletes what is past the budget. What the disk has no room for waits in memory.
 // After any other failure it always fails.
 func (l *Log) Flush() error { return errors.Join(l.changes.flush(), l.blocks.flush()) }
 

@@ -34,7 +34,7 @@ type Usage struct {
 	Bytes, Limit int64
 	// Backlog has the bytes that each archive lacks.
 	Backlog []int64
-	// Dropped counts the bytes that were deleted though an archive lacked them.
+	// Dropped counts the bytes that were deleted or left out though an archive lacked them.
 	Dropped int64
 }
 

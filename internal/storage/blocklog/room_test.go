@@ -72,19 +72,42 @@ func TestBlocksMakeWayForAWriteThatFindsNoRoom(t *testing.T) {
 	}
 }
 
-func TestBlocksWithNoRoomAreAGapAndNoFailure(t *testing.T) {
-	disk := memfs.New()
-	l := openOn(t, disk)
-	add(l, 1, 4)
-	must.Pass(t, l.Flush())
+// The disk fills at each of its operations in turn, also between two segments.
+func TestBlocksWithNoRoomWaitForIt(t *testing.T) {
+	for ops := range 30 {
+		disk := memfs.New()
+		l := openOn(t, disk)
+		add(l, 1, 4)
+		must.Pass(t, l.Flush())
+		disk.SetFault(func(op memfs.Op, _ string) error {
+			if ops--; ops < 0 && (op == memfs.OpWrite || op == memfs.OpCreate || op == memfs.OpSync) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		add(l, 5, 8)
+		must.Pass(t, l.Settle())
+		disk.SetFault(nil)
+		add(l, 9, 12)
+		must.Pass(t, l.Close())
+		must.Pass(t, Check(disk, "data", ident.Cluster{1}, at(12)))
+		if l = openOn(t, disk); reach(t, l, 0) != 12 {
+			t.Errorf("it reaches only block %d", reach(t, l, 0))
+		}
+	}
+}
+
+func TestBlocksThatCannotWaitForRoomAreCounted(t *testing.T) {
+	disk, large := memfs.New(), make([]byte, maxQueued/2)
+	l, retention := openOn(t, disk), Retention{Lacks: byKey{{history}}, Free: 1 << 40}
+	l.Retain(retention)
 	disk.SetFault(memfs.FailAfter(0, syscall.ENOSPC))
-	add(l, 5, 8)
-	must.Pass(t, l.Settle())
-	disk.SetFault(nil)
-	add(l, 9, 12)
-	must.Pass(t, l.Flush())
-	if missing, _ := l.Missing(history); reach(t, l, 0) != 4 || reach(t, l, 8) != 12 || !slices.Equal(missing, lacking(4, 8)) {
-		t.Errorf("it asks for %v", missing)
+	for height := range uint64(3) {
+		l.Add([]catchup.Kept{{Place: at(height + 1), Block: large}})
+		must.Pass(t, l.Flush())
+	}
+	if dropped := l.Retain(retention).Dropped; dropped != int64(len(large)) {
+		t.Errorf("it counts %d bytes", dropped)
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 	segmentSize = 4 << 20
 	// Those syncs also wait for whatever the disk was given before them, so it gets syncEvery bytes at a time.
 	syncEvery = 256 << 10
-	// maxQueued is how many bytes may wait for the disk. Blocks past that are left out.
+	// maxQueued is how many bytes may wait for the disk, or for room on it. Blocks past that are left out.
 	maxQueued = 128 << 20
 )
 
@@ -168,8 +168,13 @@ func (l *series) add(blocks []catchup.Kept) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, f := range blocks {
-		if f.Compare(l.last) > 0 && l.queued < maxQueued && l.budget > 0 {
-			l.queue, l.queued, l.last = append(l.queue, f), l.queued+len(f.Block), f.Place
+		if f.Compare(l.last) <= 0 || l.budget <= 0 {
+			continue
+		}
+		if l.last = f.Place; l.queued < maxQueued {
+			l.queue, l.queued = append(l.queue, f), l.queued+len(f.Block)
+		} else {
+			l.drop(&segment{size: int64(len(f.Block) + len(f.Certificate)), spans: extend(nil, f.Place)})
 		}
 	}
 }
@@ -180,7 +185,6 @@ func (l *series) flush() error {
 	defer l.writing.Unlock()
 	l.mu.Lock()
 	queue := l.queue
-	l.queue, l.queued = nil, 0
 	l.mu.Unlock()
 	if l.failure == nil && len(queue) > 0 {
 		l.note(l.write(queue))
@@ -205,6 +209,7 @@ func unlessFull(err error) error {
 	return err
 }
 
+// write writes the first blocks of the queue, and takes each off it once it is synced. So those that find no room wait for the next flush.
 func (l *series) write(queue []catchup.Kept) error {
 	if err := l.blankTail(); err != nil {
 		return err
@@ -231,6 +236,8 @@ func (l *series) write(queue []catchup.Kept) error {
 		l.mu.Lock()
 		for l.open.size, l.open.synced = l.offset, l.offset; written <= i; written++ {
 			l.open.spans = extend(l.open.spans, queue[written].Place)
+			l.queued -= len(queue[written].Block)
+			l.queue[0], l.queue = catchup.Kept{}, l.queue[1:]
 		}
 		l.mu.Unlock()
 	}

@@ -53,11 +53,18 @@ func (l *series) giveUp(first durable.Place) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, s := range l.segments {
-		if s.first == first && l.retention != nil && slices.ContainsFunc(slices.Concat(l.retention.Lacks...), s.serves) {
-			l.dropped += s.size
+		if s.first == first {
+			l.drop(s)
 		}
 	}
 	l.forget(first)
+}
+
+// drop counts blocks that are given up, if an archive lacks them. It needs mu.
+func (l *series) drop(s *segment) {
+	if l.retention != nil && slices.ContainsFunc(slices.Concat(l.retention.Lacks...), s.serves) {
+		l.dropped += s.size
+	}
 }
 
 // Create implements [vfs.FS].
