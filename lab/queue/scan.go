@@ -42,21 +42,23 @@ func scan(log string) (f findings) {
 	var lines []testLine
 	test, logged, sound := "", map[string]string{}, map[string]bool{}
 	for line := range strings.Lines(log) {
-		if turn := turnLine.FindStringSubmatch(line); turn != nil {
+		turn, result, entry := turnLine.FindStringSubmatch(line), resultLine.FindStringSubmatch(line), logLine.FindStringSubmatch(line)
+		switch {
+		case turn != nil:
 			test = turn[1]
-		} else if result := resultLine.FindStringSubmatch(line); result != nil {
+		case result != nil:
 			test, sound[result[2]] = "", result[1] != "FAIL"
 			lines = append(lines, testLine{result[2], line})
 			if result[1] == "SKIP" {
 				f.skips = append(f.skips, skip{result[2], logged[result[2]]})
 			}
-		} else if entry := logLine.FindStringSubmatch(line); entry != nil {
+		case entry != nil:
 			lines, logged[test] = append(lines, testLine{test, line}), entry[1]
-		} else if strings.HasPrefix(line, "testing: warning: "+noTests) {
+		case strings.HasPrefix(line, "testing: warning: "+noTests):
 			f.skips = append(f.skips, skip{wholeJob, noTests})
-		} else if strings.HasPrefix(line, "        ") {
+		case strings.HasPrefix(line, "        "):
 			lines = append(lines, testLine{test, line})
-		} else {
+		default:
 			lines = append(lines, testLine{"", line}) // The runtime and child processes write whoever's turn it is.
 		}
 	}
