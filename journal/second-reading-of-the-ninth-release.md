@@ -1,0 +1,19 @@
+# A second reading of the tests that the fixes changed
+
+The lead, a model who wrote none of these changes, read every line that they took out of a test or a case since 17bc9f12. It planted no bug. [Another model](second-reading-of-the-gate.md) read the lead's own.
+
+| Test or case | Change | Verdict |
+|---|---|---|
+| `traffic/move-destroys-containers-port` | A refusal is right, if the dry run and the forced move both refuse, no bridge is made, and the service still carries. | As strict. The harm still fails it. |
+| `lab/sim/lastversion_test.go` | Three tests of early receipts give way to the two that those had replaced. | Stricter. They demanded the bug. |
+| `TestARecoveryFromThreeKeepsAReportWhoseCertificateIsOnNoDisk` | The test hands the switch its receipt. | As strict. No honest home gives one now, and what the recovery must keep is the same. |
+| `TestBlocksAreFetchedWhileTheFolderOpensThoughTwoPeersLie` | Other peers lie. | As strict: they are the first that are asked, as before. |
+| `TestAVoterThatIsAlwaysABlockBehindMakesBlocksFinal`, `TestALineCarriesACustomersTagOnTheKernelsDatapath` | No longer expected to fail. | Stricter. |
+| `TestALongStormLeavesNoServiceOnABackupAndMovesNoOther` | Split in two. It demanded that a dearer path stay put under load, which was the bug. | **Covers less in one point:** services must leave their backups under a normal day's load, and the successor for a storm counts only the moves. |
+| `TestARepairOverbooksSoonerThanDropAndThatIsUndone` | The stopped service names the first full link of its path. | As strict, and what the manual says. |
+| `TestApplySavesNothingOfALongFile…`, and the other tests of `provision` | The refusal has the controllers' words. Each run's dry run must agree with it. | Stricter. |
+| `TestADrainWaitsUntilNoServiceCrossesIt` | It ends a link's drain by the link. | As strict. |
+| `TestBlocksWithNoRoomAreAGapAndNoFailure` | Its successors demand no gap, or a count. | Stricter. It demanded the bug. |
+| The filters of `lab/ovs/trial` | They pass a second tag by name. | As strict for what they carry. They had relied on the leak, whose drop has a test of its own. An operator's filter needs the same rule: the changelog says so. |
+| The judge of `lab/ovs/trial` | A frame of an earlier step is judged again. | Stricter, though it accepts any way of the trial before too. |
+| The judge of `lab/ovs/storm` | A priority tag counts as none. Odd seeds have lines. | Follows the fix. **Those seeds send at most two tags,** where they sent three. |
