@@ -3,18 +3,15 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"slices"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -86,7 +83,7 @@ func explained[M any, P interface {
 	GetEvidence() []*LinkEvent
 }](ctx context.Context, c *Client, open func(context.Context) (*connect.ServerStreamForClient[M], error)) iter.Seq2[P, error] {
 	return func(yield func(P, error) bool) {
-		wanted := true
+		wanted, words := true, wording{Client: c}
 		err := c.search(ctx, func(ctx context.Context) error {
 			stream, err := open(ctx)
 			if err != nil {
@@ -95,7 +92,7 @@ func explained[M any, P interface {
 			context.AfterFunc(ctx, func() { _ = stream.Close() })
 			for wanted && stream.Receive() {
 				change := P(stream.Msg())
-				if err := c.checkEvidence(change.GetVersion(), change.GetEvidence()); err != nil {
+				if err := words.explain(ctx, change.GetVersion(), change.GetEvidence()); err != nil {
 					return err
 				}
 				wanted = yield(change, nil)
@@ -106,24 +103,6 @@ func explained[M any, P interface {
 			yield(nil, err)
 		}
 	}
-}
-
-func (c *Client) checkEvidence(version uint64, events []*LinkEvent) error {
-	for _, e := range events {
-		if e.Version != version {
-			return c.caught(c.mirror, fmt.Errorf("it explains version %d by version %d", version, e.Version))
-		}
-	}
-	return c.checkEvents(events)
-}
-
-func (c *Client) checkEvents(events []*LinkEvent) error {
-	for _, event := range events {
-		if err := checkEvent(c.members.Load().lineage, event); err != nil {
-			return c.caught(c.mirror, fmt.Errorf("the event at version %d: %w", event.Version, err))
-		}
-	}
-	return nil
 }
 
 // History is some of the changes of a link, newest first.
@@ -159,6 +138,7 @@ func (c *Client) History(ctx context.Context, sw, port string, before uint64, li
 
 func (c *Client) history(ctx context.Context, request *pb.HistoryRequest, limit int) (History, error) {
 	h, floor := History{Next: request.Before}, c.floor.Load()
+	words := wording{Client: c, asked: request}
 	err := c.search(ctx, func(ctx context.Context) error {
 		for first := true; first || h.Next != 0 && len(h.Events) < limit; first = false {
 			request.Before, request.Limit = h.Next, uint32(max(limit-len(h.Events), 1))
@@ -169,7 +149,7 @@ func (c *Client) history(ctx context.Context, request *pb.HistoryRequest, limit 
 			if h.Next != 0 && page.Next >= h.Next {
 				return c.caught(c.mirror, errors.New("its pages do not go back in time"))
 			}
-			if err := c.checkEvents(page.Events); err != nil {
+			if err := words.check(ctx, page.Events); err != nil {
 				return err
 			}
 			if tag := c.relay(page.AsOf, [32]byte{}, page.AsOf.GetVersion() < floor); first {
@@ -203,11 +183,6 @@ func checkEvent(lineage *cert.Lineage, event *LinkEvent) error {
 	for _, e := range event.Evidence {
 		if !slices.Contains(ids, ident.Sum(e.Entry)) {
 			return errors.New("its evidence is not in the block")
-		}
-		if e.Write != nil {
-			if signed, err := evidence.Parse(e.Entry); err != nil || !proto.Equal(evidence.Printable(signed.Write), e.Write) {
-				return errors.New("its write is not the one that was signed")
-			}
 		}
 	}
 	return nil

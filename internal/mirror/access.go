@@ -68,6 +68,8 @@ func (a *access) guard(next http.Handler) http.Handler {
 			_ = connect.NewErrorWriter().Write(w, r, unauthenticated(err)) // It fails only if the caller has gone.
 			return
 		}
+		web.Admitted(r, reader)
+		r = r.WithContext(context.WithValue(r.Context(), callerKey{}, reader))
 		if r.URL.Path == pbconnect.MirrorServiceWatchProcedure { // No other call outlasts its token for long.
 			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), checkKey{}, check)))
 			return
@@ -94,7 +96,7 @@ func (a *access) challenges(r *http.Request, cause error) http.Header {
 	} else {
 		h.Add("WWW-Authenticate", `Bearer realm="Cairn", error="invalid_token"`)
 	}
-	if errors.Is(cause, errNoPlan) || errors.Is(cause, errUnlisted) && !a.ring.FreshUntil().After(time.Time{}) { // Its first plan may be older than the key.
+	if fresh, _ := a.ring.Fresh(); errors.Is(cause, errNoPlan) || errors.Is(cause, errUnlisted) && !fresh { // A stale plan may be older than the key.
 		h.Set("Retry-After", "1")
 	}
 	return h
@@ -106,6 +108,11 @@ func unauthenticated(cause error) *connect.Error {
 	}
 	return connect.NewError(connect.CodeUnauthenticated, cause)
 }
+
+type callerKey struct{}
+
+// callerOf returns the reader that guard has let in.
+func callerOf(ctx context.Context) transport.Key { return ctx.Value(callerKey{}).(transport.Key) }
 
 type checkKey struct{}
 

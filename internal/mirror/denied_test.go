@@ -138,6 +138,13 @@ func TestAWatchOutlastsAMirrorThatHasYetToLearnOfItsKey(t *testing.T) {
 	}
 	c.start(c.Names...)
 	must.Await(t, "its refusal is final", func() bool { return remote.Denied(refusal()) })
+	for _, name := range c.Names {
+		must.Pass(t, c.stops[name]())
+	}
+	m.await(1, true)
+	if err := refusal(); connect.CodeOf(err) != connect.CodeUnauthenticated || remote.Denied(err) {
+		t.Errorf("once it is cut off, its refusal is final: %v", err)
+	}
 }
 
 func TestAMirrorWithNoVersionTakesNoKeyOfTheFoundingPlan(t *testing.T) {

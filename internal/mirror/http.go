@@ -36,9 +36,10 @@ const (
 
 func (m *Mirror) serve(ctx context.Context, l net.Listener, connections int, handler http.Handler) error {
 	server := web.NewServer(handler, connections, m.log)
+	seated := server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		transport.LimitBackoff(conn, writeLimit) // Heartbeats to a machine that has gone would take minutes to fill its socket.
-		return withConn(ctx, conn)
+		return withConn(seated(ctx, conn), conn)
 	}
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
@@ -48,8 +49,8 @@ func (m *Mirror) serve(ctx context.Context, l net.Listener, connections int, han
 
 func (m *Mirror) handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/"+pbconnect.ViewServiceName+"/", api.New(api.Config{Ring: m.ring, Routers: &m.routers, Census: m.census, Anonymous: true, Past: m.past, Barrier: m.follower.Barrier, Status: m.status}))
-	path, calls := pbconnect.NewMirrorServiceHandler(&service{Mirror: m, watchers: make(limit, maxWatchers), searches: make(limit, maxSearches), listings: make(limit, maxListings)},
+	mux.Handle("/"+pbconnect.ViewServiceName+"/", api.New(api.Config{Ring: m.ring, Routers: &m.routers, Census: m.census, Admitted: func(r *http.Request) transport.Key { return callerOf(r.Context()) }, Past: m.past, Barrier: m.follower.Barrier, Status: m.status}))
+	path, calls := pbconnect.NewMirrorServiceHandler(&service{Mirror: m, watchers: limit{most: maxWatchers}, searches: limit{most: maxSearches}, listings: limit{most: maxListings}},
 		web.CallOptions(maxRequest))
 	mux.Handle(path, impatiently(calls))
 	mux.Handle("/", console.New(console.Config{Ring: m.ring, Controllers: m.controllers, Progress: m.follower.Progress}))

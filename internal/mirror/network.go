@@ -14,10 +14,10 @@ import (
 const networkPage = 2048
 
 func (s *service) Network(ctx context.Context, req *pb.NetworkRequest, stream *connect.ServerStream[pb.NetworkResponse]) error {
-	if err := s.listings.enter(); err != nil {
+	if err := s.listings.enter(ctx); err != nil {
 		return err
 	}
-	defer s.listings.leave()
+	defer s.listings.leave(ctx)
 	v, asOf, err := s.tagged(ctx, req.Version)
 	if err != nil {
 		return err

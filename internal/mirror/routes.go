@@ -27,12 +27,12 @@ func (s *service) RouteHistory(ctx context.Context, req *pb.RouteHistoryRequest,
 	if _, err := s.enterArchive(ctx, req.Src, req.Dst); err != nil {
 		return err
 	}
-	defer s.searches.leave()
+	defer s.searches.leave(ctx)
 	var (
 		before archive.Stop
 		route  *pb.RouteInfo
 	)
-	complete, err := s.archive.Walk(ctx, s.ring.Lineage(), since, until, func(v archive.Stop) error {
+	end, err := s.archive.Walk(ctx, s.ring.Lineage(), since, until, func(v archive.Stop) error {
 		previous, old := before, route
 		if before = v; v.Follows && v.Header.Root == previous.Header.Root && len(v.View.Plan().Drains()) == 0 {
 			return nil
@@ -57,12 +57,12 @@ func (s *service) RouteHistory(ctx context.Context, req *pb.RouteHistoryRequest,
 		return err
 	}
 	last := routeEvent(before, pb.RouteEvent_KIND_LAST, route)
-	last.Complete = complete
+	last.Complete = end.Complete
 	return stream.Send(last)
 }
 
 func routeEvent(v archive.Stop, kind pb.RouteEvent_Kind, route *pb.RouteInfo) *pb.RouteEvent {
-	return &pb.RouteEvent{Kind: kind, Version: v.Header.Version(), Time: timestamppb.New(time.UnixMicro(v.Header.Time)), Route: route}
+	return &pb.RouteEvent{Kind: kind, Version: v.Header.Version(), Time: timestamppb.New(timeOf(v)), Route: route}
 }
 
 // explain adds why a route differs from the old one. If the links and switches of both were as before, and

@@ -39,20 +39,6 @@ type service struct {
 	pastRouters                  routers.Cache
 }
 
-// limit bounds the calls in progress.
-type limit chan struct{}
-
-func (l limit) enter() error {
-	select {
-	case l <- struct{}{}:
-		return nil
-	default:
-		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("this mirror takes %d such calls at once", cap(l)))
-	}
-}
-
-func (l limit) leave() { <-l }
-
 // past returns a version that the ring has let go.
 func (m *Mirror) past(ctx context.Context, number uint64) (*versions.Version, error) {
 	if m.archive == nil {
@@ -78,10 +64,10 @@ func (m *Mirror) tagged(ctx context.Context, number uint64) (*versions.Version, 
 }
 
 func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, stream *connect.ServerStream[pb.WatchResponse]) error {
-	if err := s.watchers.enter(); err != nil {
+	if err := s.watchers.enter(ctx); err != nil {
 		return err
 	}
-	defer s.watchers.leave()
+	defer s.watchers.leave(ctx)
 	after, root := req.After, req.Root
 	if after == 0 {
 		v, err := s.version(ctx, 0)
@@ -110,10 +96,10 @@ func (s *service) Diff(ctx context.Context, req *pb.DiffRequest, stream *connect
 	if req.From == 0 {
 		return connect.NewError(connect.CodeInvalidArgument, errors.New("name the version to start from; the first is 1"))
 	}
-	if err := s.searches.enter(); err != nil {
+	if err := s.searches.enter(ctx); err != nil {
 		return err
 	}
-	defer s.searches.leave()
+	defer s.searches.leave(ctx)
 	to, asOf, err := s.tagged(ctx, req.To)
 	if err != nil {
 		return err
@@ -145,7 +131,7 @@ func (s *service) enterArchive(ctx context.Context, switches ...string) (*pb.AsO
 			return nil, api.NotFound(lookup.UnknownSwitch(name), asOf)
 		}
 	}
-	return asOf, s.searches.enter()
+	return asOf, s.searches.enter(ctx)
 }
 
 func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
@@ -162,7 +148,7 @@ func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.Hist
 	if err != nil {
 		return nil, err
 	}
-	defer s.searches.leave()
+	defer s.searches.leave(ctx)
 	ctx, cancel := context.WithTimeout(ctx, searchTime)
 	defer cancel()
 	page, err := s.archive.History(ctx, s.ring.Plan(), s.ring.Lineage(), asOf.Version, req)
@@ -182,16 +168,16 @@ func (s *service) VersionAt(ctx context.Context, req *pb.VersionAtRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	defer s.searches.leave()
+	defer s.searches.leave(ctx)
 	found := new(pb.VersionAtResponse)
-	complete, err := s.archive.Walk(ctx, s.ring.Lineage(), at, at.Add(time.Microsecond), func(v archive.Stop) error {
+	end, err := s.archive.Walk(ctx, s.ring.Lineage(), at, at.Add(time.Microsecond), func(v archive.Stop) error {
 		found.Version = v.Header.Version()
 		return nil
 	})
 	if err != nil && !errors.Is(err, archive.ErrMissing) {
 		return nil, err
 	}
-	if found.Version == 0 || !complete && (found.Version < asOf.Version || asOf.Stale) {
+	if found.Version == 0 || !end.Complete && (found.Version < asOf.Version || asOf.Stale) {
 		err = fmt.Errorf("the archive does not hold the version of %s", at.Format(time.RFC3339Nano))
 		return nil, connect.NewError(connect.CodeOutOfRange, lookup.Tagged(err, asOf.Version, asOf.Stale, asOf.Age.AsDuration()))
 	}

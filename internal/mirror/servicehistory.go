@@ -42,10 +42,10 @@ func (s *service) ServiceHistory(ctx context.Context, req *pb.ServiceHistoryRequ
 	if err != nil {
 		return err
 	}
-	defer s.searches.leave()
+	defer s.searches.leave(ctx)
 	lineage := s.ring.Lineage()
 	c := chronicle{follower: census.Follower{Application: req.Application, Name: req.Name}, since: since, send: stream.Send}
-	complete, err := s.archive.Walk(ctx, lineage, since, until, func(v archive.Stop) error { return c.visit(v, lineage.IsOrdered(v.Header)) })
+	end, err := s.archive.Walk(ctx, lineage, since, until, func(v archive.Stop) error { return c.visit(v, lineage.IsOrdered(v.Header)) })
 	switch {
 	case errors.Is(err, archive.ErrMissing):
 		return connect.NewError(connect.CodeOutOfRange, err)
@@ -53,11 +53,11 @@ func (s *service) ServiceHistory(ctx context.Context, req *pb.ServiceHistoryRequ
 		return err
 	case !c.existed:
 		return connect.NewError(connect.CodeNotFound, fmt.Errorf("the archive shows no service named %.170q in that time", path.Join(req.Application, req.Name)))
-	case !complete && c.last.Header.Version() < asOf.Version:
+	case !end.Complete && c.last.Header.Version() < asOf.Version:
 		c.lose(notArchived)
-	case !complete && asOf.Stale:
+	case !end.Complete && asOf.Stale:
 		c.lose(notFollowed)
-	case until.Sub(timeOf(c.last)) > longestLull:
+	case max(until.Sub(timeOf(c.last)), end.Next.Sub(timeOf(c.last))) > longestLull:
 		c.lose(notCertified)
 	}
 	c.end(until)
@@ -76,7 +76,7 @@ func checkSpan(name string, since, until time.Time) error {
 	return nil
 }
 
-func timeOf(v archive.Stop) time.Time { return time.UnixMicro(v.Header.Time) }
+func timeOf(v archive.Stop) time.Time { return time.UnixMicro(v.Time) }
 
 // chronicle turns a walk through the archive into the changes of one service.
 type chronicle struct {

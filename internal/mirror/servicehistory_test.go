@@ -190,3 +190,40 @@ func TestAServicesHistorySaysWhatTheArchiveLacks(t *testing.T) {
 	m.start()
 	m.says(cluster, command, "unknown for 5m3.", "\n    the archive lacks", "for 0s by e\n    as found")
 }
+
+func TestAShortSpanInALongLullIsUnknown(t *testing.T) {
+	cluster, m := withPay(t)
+	cluster.LayServices()
+	cluster.Lay("pay", "1")
+	began := now(cluster)
+	cluster.Publish(cluster.Pause(time.Minute))
+	cluster.Certify()
+	for _, from := range []time.Duration{time.Second, 30 * time.Second, 57 * time.Second} {
+		m.says(cluster, "service history pay --since "+stamp(began.Add(from))+" --until "+stamp(began.Add(from+time.Second)), "nothing was certified", "unknown for 1s")
+	}
+}
+
+func TestARecoveryIsNotDatedBackToTheStartOfTheOutage(t *testing.T) {
+	for _, outage := range []time.Duration{5 * time.Second, time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			cluster, m := withPay(t)
+			cluster.LayServices()
+			cluster.Lay("pay", "1")
+			kept, during := cluster.Head, now(cluster).Add(time.Second)
+			m.await(kept.Header.Version(), false)
+			next := kept.View.Plan().NextRoster()
+			next.RecoveredFrom, next.Terms = kept.Header.Bytes(), new(pb.RecoveryTerms)
+			order, _ := cluster.Order(kept.View, next)
+			cluster.Lineage = must.Get(cluster.Lineage.Follow(order))
+			cluster.Head = kept.Enter(cluster.Lineage)
+			cluster.Publish(cluster.Pause(outage))
+			cluster.Certify()
+			m.restartAt(cluster.Head.Header.Version())
+			if found := must.Get(m.VersionAt(t.Context(), during)); found != kept.Header.Version() {
+				t.Errorf("a time in the outage has version %d, and the last before it was %d", found, kept.Header.Version())
+			}
+			m.says(cluster, "service history pay --since "+stamp(during)+" --until "+stamp(during.Add(time.Second)), "in all: down for 0s")
+			m.says(cluster, "service history pay --at "+stamp(during), "by w hub", "the cluster was recovered")
+		})
+	}
+}

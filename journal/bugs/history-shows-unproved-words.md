@@ -9,6 +9,9 @@ So one mirror can frame an operator or a switch, or hide what a change did, in t
 **Cause.** `checkEvent` (`client/history.go`) proves that `LinkEvidence.Entry` is in a certified block, and compares `Write` with it. It never compares `Change` or `What`, and those are all that `printEvidence` shows of a change or a report. The JSON has the true entry, but only as base64.
 By reading, `why` and `service history` have the same fault, and so has the line that names a write's signer.
 
-**Open.** I would have the client derive `Change` and `What` from the proved entry, by `lookup.PlanChange` and `says`, with the names of a proved plan. It should also check that a report is about the link that was asked for.
+**Fix** (another model). The client drops the mirror's text, and spells each entry out itself, by `lookup.Evidence`, which the mirror uses too. The names come from a proved plan that is no older than the event.
+It does not compare the two texts, since a mirror of another release may choose other words. An event of another link, or evidence that does not speak of its link or of the application asked for, is a lie.
 
-**Test.** `lab/cases/answers/history-shows-unproved-words`.
+**Cost.** A history that shows a report or a change reads the whole plan once, as `plan show` does. That was not timed on a large network. An on-call key that has since been removed is shown without its name in `why` and `service history`, as it was in `history`.
+
+**Tests.** `lab/cases/answers/history-shows-unproved-words`; `TestAMirrorCannotPutWordsInASignersMouth`.

@@ -9,6 +9,8 @@ The [limits](../../docs/reference/limits.md#readers) are stated for one reader, 
 
 **Cause.** `Mirror.handler` sets `api.Config.Anonymous`, so `service.identify` goes by the caller's IP address. `access.guard` has proved the caller's key by then, and does not pass it on. By reading, the 4,000 requests a second and the turns are shared in the same way.
 
-**Open.** I would pass the key in the request's context, and have `identify` use it. `holds.anonymous` could then go.
+**Fix** (another model). The API goes by the key that `access.guard` has admitted, and `Anonymous` is gone. The mirror's own limits on watchers, searches and listings had the same fault: one key could take them all. A reader's first call of each kind is now taken even past the limit, as its first hold is.
 
-**Test.** `lab/cases/answers/mirrors-readers-share-one-allowance`.
+**Cost.** Programs that share a key share its allowance at a mirror, as at a controller. Each key in the plan can add one hold, watch, search and listing to the limits.
+
+**Tests.** `lab/cases/answers/mirrors-readers-share-one-allowance`; `TestEachReaderOfAMirrorHasItsOwnAllowance`.

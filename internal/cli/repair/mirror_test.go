@@ -2,12 +2,14 @@ package repair
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -51,7 +53,7 @@ func TestANamedMirrorBringsTheConvictionThatTheDisksLack(t *testing.T) {
 	ring := versions.NewRing(c.Plan, c.Lineage)
 	ring.Add(time.Now(), versions.Of(c.Commit(c.DoubleVote(7)).Head, c.Lineage))
 	sealSurvivors(t)
-	mirror := httptest.NewServer(api.New(api.Config{Ring: ring, Anonymous: true}))
+	mirror := httptest.NewServer(api.New(api.Config{Ring: ring, Admitted: func(*http.Request) transport.Key { return transport.Key{} }}))
 	t.Cleanup(mirror.Close)
 	survivors := " c6.sealed c7.sealed --accept-loss --remove c1,c2,c3,c4,c5" + newCards(t, 3)
 	expect(t, "recover draft r --mirror "+mirror.URL+survivors, "keeps everything up to version 2")

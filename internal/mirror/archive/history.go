@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -164,7 +165,7 @@ func (s *search) visit(ctx context.Context, r logReader, f frame, loose bool, fi
 			event.Evidence = s.sought(b, c)
 		}
 		if event.StateUnknown = viewless; !s.req.Plan || !s.req.AllEdits {
-			event = shorten(event)
+			event = lookup.Shorten(event)
 		}
 		s.page.Events, s.size = append(s.page.Events, event), s.size+event.SizeVT()
 	}

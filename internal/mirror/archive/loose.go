@@ -3,6 +3,7 @@ package archive
 import (
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -18,7 +19,7 @@ func (s *search) reportsIn(r logReader, f frame) (reported []*pb.ArchivedLink, _
 		}
 		if slices.ContainsFunc(b.Entries, func(raw []byte) bool {
 			e, err := evidence.Parse(raw)
-			return err == nil && e.Report != nil && says(e.Report, link, s.plan) != ""
+			return err == nil && e.Report != nil && lookup.Evidence(e, link, s.plan) != nil
 		}) {
 			reported = append(reported, &pb.ArchivedLink{Version: b.header.Version(), Link: link})
 		}

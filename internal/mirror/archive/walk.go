@@ -18,19 +18,28 @@ var errWalked = errors.New("the walk has reached its end")
 // Stop is a version on a walk.
 type Stop struct {
 	durable.Head
+	// Time is its header's, in microseconds. But a recovery's header bears the time of the last version that it keeps, however much
+	// later it came. Unless it lost any, it has the time of the next version here.
+	Time int64
 	// Follows says that it comes right after the one before, and that the archive holds all that made it.
 	Follows bool
 	// blocks made it: its own, or those that a recovery folded into it.
 	blocks []block
 }
 
+// End is what follows a walk.
+type End struct {
+	// Complete says that the archive holds the version right after the last one visited. Next is then its time.
+	Complete bool
+	Next     time.Time
+}
+
 // Walk calls visit with the versions from one time up to another, in order. It starts with the last one
 // before them, if the archive holds that. Versions that a fast clock dated later are passed over, like a gap.
-// The walk is complete if the archive holds the version right after the last one.
-func (a *Archive) Walk(ctx context.Context, l *cert.Lineage, since, until time.Time, visit func(Stop) error) (complete bool, _ error) {
+func (a *Archive) Walk(ctx context.Context, l *cert.Lineage, since, until time.Time, visit func(Stop) error) (End, error) {
 	files, err := a.flushed()
 	if files = slices.DeleteFunc(files, file.isInherited); err != nil || len(files) == 0 {
-		return false, cmp.Or(err, ErrMissing)
+		return End{}, cmp.Or(err, ErrMissing)
 	}
 	legs, err := a.legs(files, l, period{since.UnixMicro(), until.UnixMicro()})
 	w := walk{lineage: l, until: until.UnixMicro(), visit: visit}
@@ -40,7 +49,7 @@ func (a *Archive) Walk(ctx context.Context, l *cert.Lineage, since, until time.T
 	if err == nil && !w.begun {
 		err = fmt.Errorf("%w from before %s", ErrMissing, until.UTC().Format(time.RFC3339))
 	}
-	return w.complete, err
+	return w.after, err
 }
 
 func (a *Archive) walkLeg(ctx context.Context, w *walk, files []file, s leg) error {
@@ -76,7 +85,11 @@ type walk struct {
 	end     uint64
 	passing bool
 
-	begun, complete bool
+	// undated is a recovery's version that waits for the next one's time, unless nil.
+	undated *Stop
+
+	begun bool
+	after End
 }
 
 // arrive moves to a version without its block.
@@ -86,28 +99,47 @@ func (w *walk) arrive(head durable.Head) error {
 	}
 	blocks := w.recovery.blocks
 	if n := len(blocks); n > 0 && blocks[n-1].header == head.Header && w.begun && w.shown == w.lineage.LastKept(head.Header.Epoch-1) {
-		return w.show(Stop{head, true, blocks})
+		return w.show(Stop{Head: head, Follows: true, blocks: blocks})
 	}
 	return w.show(Stop{Head: head})
 }
 
 func (w *walk) show(s Stop) error {
-	switch version := s.Header.Version(); {
-	case w.lineage.GivenUp(s.Header) || w.begun && version <= w.shown:
+	if w.lineage.GivenUp(s.Header) || w.begun && s.Header.Version() <= w.shown {
 		return nil
-	case s.Header.Time >= w.until || version > w.end:
-		if !w.passing {
-			w.complete, w.passing = s.Follows, true
+	}
+	recovered := w.undated
+	if s.Time, w.undated = s.Header.Time, nil; w.lineage.IsOrdered(s.Header) && !w.afterLoss(s) {
+		w.undated = &s
+		return nil
+	}
+	if recovered != nil && s.Follows {
+		recovered.Time = s.Time
+		if err := w.showDated(*recovered); err != nil {
+			return err
 		}
+	}
+	return w.showDated(s)
+}
+
+// afterLoss reports whether a recovery with a loss made a version. That says nothing of the time until the next.
+func (w *walk) afterLoss(s Stop) bool {
+	return w.lineage.IsOrdered(s.Header) && w.lineage.At(s.Header.Epoch).Terms.GetLossUntil() != 0
+}
+
+func (w *walk) showDated(s Stop) error {
+	if version := s.Header.Version(); s.Time >= w.until || version > w.end {
+		if !w.passing && s.Follows {
+			w.after = End{true, time.UnixMicro(s.Time)}
+		}
+		w.passing = true
 		if version >= w.end {
 			return errWalked
 		}
 		return nil
 	}
 	s.Follows = s.Follows && !w.passing
-	// A recovery's version bears the time of the one that it keeps. After a loss it says nothing of the time until the next.
-	afterLoss := w.lineage.IsOrdered(s.Header) && w.lineage.At(s.Header.Epoch).Terms.GetLossUntil() != 0
-	w.shown, w.begun, w.passing, w.complete = s.Header.Version(), true, afterLoss, false
+	w.shown, w.begun, w.passing, w.after = s.Header.Version(), true, w.afterLoss(s), End{}
 	return w.visit(s)
 }
 
@@ -160,5 +192,5 @@ func (w *walk) pass(b block) error {
 	if err := errors.Join(w.add([]block{b}), w.apply()); err != nil || w.head.Header.Version() == before {
 		return err
 	}
-	return w.show(Stop{w.head, w.begun, []block{b}})
+	return w.show(Stop{Head: w.head, Follows: w.begun, blocks: []block{b}})
 }

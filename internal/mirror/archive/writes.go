@@ -1,10 +1,10 @@
 package archive
 
 import (
-	"fmt"
 	"iter"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -66,7 +66,7 @@ func (s *search) sought(b block, c content) (found []*pb.LinkEvidence) {
 	named := func(o *pb.Operation) bool { return s.req.Service == "" || nameIn(o) == s.req.Service }
 	for e := range writesIn(b.Block) {
 		if w := e.Write; w.Application == s.req.Application && slices.ContainsFunc(w.Operations, named) {
-			one := &pb.LinkEvidence{Entry: e.Raw, Write: evidence.Printable(w), What: fmt.Sprintf("%s signed, with key %d, write %d", w.Application, w.Generation, w.Number)}
+			one := lookup.Evidence(e, nil, nil)
 			if i := slices.IndexFunc(c.outcomes, func(o *pb.WriteOutcome) bool { return slices.Equal(o.Entry, e.ID[:]) }); i >= 0 {
 				one.Outcome = c.outcomes[i]
 			}

@@ -163,3 +163,37 @@ func TestTheIdleMakeRoomBeforeTheBusy(t *testing.T) {
 		must.Pass(t, stream.Body.Close())
 	}
 }
+
+// The strangers' requests never end. A reader is silent while more of them come, and then again once it has been admitted.
+func TestBusyStrangersDisplaceOnlyEachOther(t *testing.T) {
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	server := NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodHead {
+			Admitted(r, transport.Key{1})
+		}
+	}), seats, slog.New(slog.DiscardHandler))
+	server.ReadHeaderTimeout = 0
+	d := frontOf(t, server, l)
+	go func() { _ = server.Serve(l) }()
+	context.AfterFunc(t.Context(), func() { _ = server.Close() })
+	crowd := func(request string, state http.ConnState) {
+		for range 3 * seats {
+			conn := d.knock()
+			must.Get(io.WriteString(conn, request))
+			must.Await(t, "the server has the stranger", func() bool {
+				found, _ := d.states.Load(conn.LocalAddr().String())
+				return found == state
+			})
+		}
+	}
+	const endless = "POST / HTTP/1.1\r\nHost: cairn\r\nContent-Length: 9\r\n\r\n"
+	crowd(endless, http.StateActive)
+	reader := d.knock()
+	if crowd(endless, http.StateActive); !d.answers(reader) {
+		t.Fatal("a reader lost its connection before its first request")
+	}
+	crowd("HEAD", http.StateNew)
+	if crowd("GET / HTTP/1.1\r\nHost: cairn\r\n\r\n", http.StateIdle); !d.answers(reader) {
+		t.Error("a reader lost its connection between two requests")
+	}
+}

@@ -21,9 +21,11 @@ const (
 
 // NewServer returns a server that drops idle and dead connections, and holds so many at most.
 func NewServer(handler http.Handler, connections int, log *slog.Logger) *http.Server {
+	seats := newRation(connections)
 	return &http.Server{
 		Handler:           handler,
-		ConnState:         newRation(connections).follow,
+		ConnState:         seats.follow,
+		ConnContext:       seats.attach,
 		ReadHeaderTimeout: headerLimit,
 		IdleTimeout:       idleLimit,
 		MaxHeaderBytes:    16 << 10,

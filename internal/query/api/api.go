@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -80,10 +79,9 @@ type Config struct {
 	Past func(ctx context.Context, version uint64) (*versions.Version, error)
 	// Barrier, unless nil, takes the place of the ring's AwaitConfirmed.
 	Barrier func(context.Context) error
-	// Anonymous lets anyone read who can connect, and tells readers apart by
-	// address. Otherwise a request must come over TLS from a key that the plan
-	// lists as a reader's. A controller's is refused: it has no need, and may be a liar's.
-	Anonymous bool
+	// Admitted, unless nil, names the caller of a request that has been let in already. Otherwise a request must come over
+	// TLS from a key that the plan lists as a reader's. A controller's is refused: it has no need, and may be a liar's.
+	Admitted func(*http.Request) transport.Key
 }
 
 type service struct {
@@ -109,7 +107,7 @@ func New(config Config) http.Handler {
 	if config.Pressed != nil {
 		slots /= 2
 	}
-	s := &service{Config: config, turns: newScheduler(max(1, slots)), held: holds{ring: config.Ring, anonymous: config.Anonymous}}
+	s := &service{Config: config, turns: newScheduler(max(1, slots)), held: holds{ring: config.Ring}}
 	s.followers.seen = map[follower]time.Time{}
 	s.turns.pressed, s.turns.late = config.Pressed, config.Late
 	_, handler := pbconnect.NewViewServiceHandler(s, web.CallOptions(maxChangeRequest))
@@ -132,7 +130,7 @@ func (s *service) guard(next http.Handler) http.Handler {
 			return
 		}
 		admitted := func() error {
-			if s.Anonymous || s.Ring.Plan().MayRead(transport.Key([]byte(identity))) {
+			if s.Admitted != nil || s.Ring.Plan().MayRead(transport.Key([]byte(identity))) {
 				return nil
 			}
 			return connect.NewError(connect.CodePermissionDenied, errNotReader)
@@ -169,9 +167,9 @@ func (s *service) guard(next http.Handler) http.Handler {
 }
 
 func (s *service) identify(r *http.Request) (string, error) {
-	if s.Anonymous {
-		host, _, _ := net.SplitHostPort(r.RemoteAddr)
-		return host, nil
+	if s.Admitted != nil {
+		key := s.Admitted(r)
+		return string(key[:]), nil
 	}
 	if r.TLS == nil {
 		return "", errors.New("the API needs mutual TLS")

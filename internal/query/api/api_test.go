@@ -166,7 +166,7 @@ func TestOneKeysPollsKeepNoMirrorWaiting(t *testing.T) {
 func FuzzRequests(f *testing.F) {
 	cluster := standin.New(f, standin.Sample())
 	cluster.AddFlows("w", 40)
-	handler := api.New(api.Config{Ring: cluster.Servers[0].Ring, Anonymous: true})
+	handler := api.New(api.Config{Ring: cluster.Servers[0].Ring, Admitted: byAddress})
 	calls := []string{"Prove", "Ask", "Flows", "Link", "Switch", "NextHop", "Head"}
 	for call, seeds := range [][]interface{ MarshalVT() ([]byte, error) }{
 		{

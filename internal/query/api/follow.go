@@ -55,7 +55,7 @@ func (s *service) stream(ctx context.Context, send func(newest *versions.Version
 		var rested <-chan time.Time
 		changed := s.Ring.Changed()
 		if v, fresh, _ := s.Ring.Current(); v != nil {
-			if !s.Anonymous && !v.View.Plan().MayRead(transport.Key([]byte(readerOf(ctx).identity))) {
+			if s.Admitted == nil && !v.View.Plan().MayRead(transport.Key([]byte(readerOf(ctx).identity))) {
 				return connect.NewError(connect.CodePermissionDenied, errNotReader)
 			}
 			if sent, err := send(v, fresh); err != nil {

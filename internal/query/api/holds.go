@@ -24,8 +24,6 @@ const (
 // holds keeps the versions that readers have asked for, after the ring has let them go.
 type holds struct {
 	ring *versions.Ring
-	// anonymous says that readers go by their addresses, of which there can be any number.
-	anonymous bool
 
 	mu   sync.Mutex
 	list []*hold
@@ -83,7 +81,7 @@ func (hs *holds) room(reader string, h *hold, reading bool) error {
 	switch {
 	case own >= maxHoldsPerReader+spare:
 		return noRoom("this reader holds %d versions already", own)
-	case h == nil && len(hs.list) >= maxHolds+spare && (own > 0 || hs.anonymous):
+	case h == nil && len(hs.list) >= maxHolds+spare && own > 0:
 		return noRoom("readers hold %d versions already", len(hs.list))
 	}
 	return nil

@@ -23,9 +23,6 @@ func TestNoHoldMakesWayForAnother(t *testing.T) {
 			t.Errorf("the hold of version %d gave %v", i+1, err)
 		}
 	}
-	if hs.anonymous = true; hs.add("e", 0, &versions.Version{Header: cert.Header{Height: 99}}, false) == nil {
-		t.Error("one more address got one more version held")
-	}
 	for number, want := range map[uint64]bool{1: true, 2: true, 3: true, 4: true, 5: false, 6: false, 7: true, 11: false, 12: true} {
 		if held := hs.use(number) != nil; held != want {
 			t.Errorf("version %d is held: %v", number, held)

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
@@ -22,6 +23,11 @@ import (
 // emptyQuestions is the largest request. It takes some 12 MiB, and 10 ms, to decode.
 var emptyQuestions = bytes.Repeat([]byte{2<<3 | 2, 0}, 128<<10-1)
 
+func byAddress(r *http.Request) (key transport.Key) {
+	copy(key[:], r.RemoteAddr)
+	return key
+}
+
 // anonymous returns an API with no version, which tells readers apart by address.
 func anonymous(t *testing.T) http.Handler {
 	cluster, err := bootstrap.New(standin.Sample(), bootstrap.Options{N: 4, Seed: 1})
@@ -29,7 +35,7 @@ func anonymous(t *testing.T) http.Handler {
 		t.Fatal(err)
 	}
 	_, lineage := durable.Founding(cluster.Plan)
-	return api.New(api.Config{Ring: versions.NewRing(cluster.Plan, lineage), Feed: api.NewFeed(nil), Anonymous: true})
+	return api.New(api.Config{Ring: versions.NewRing(cluster.Plan, lineage), Feed: api.NewFeed(nil), Admitted: byAddress})
 }
 
 func asker(t *testing.T) func(body io.Reader) int {
