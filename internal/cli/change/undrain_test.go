@@ -37,3 +37,14 @@ func TestUnderRules4NoDrainNamesADuctAndAnUndrainObjectsToDoubtfulOnes(t *testin
 		}
 	}
 }
+
+func TestAnUndrainThatWouldEndNothingIsRefused(t *testing.T) {
+	founded := must.Get(bootstrap.New(inDucts("bridge"), bootstrap.Options{Seed: 1})).Plan
+	p := must.Get(change.DrainDuct(founded, time.UnixMicro(founded.Founded()), "bridge", time.Hour, "")).Next
+	for duct, taken := range map[string]bool{"bridge": true, "": false} {
+		c := must.Get(p.NewOnCallChange(&pb.PlanEdit{Undrain: []*pb.PlanPort{{Port: "r", Duct: duct}}}, ""))
+		if err := p.Admit(c.Bytes(), p.Founded()); (err == nil) != taken {
+			t.Errorf("for the duct %q: %v", duct, err)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -237,5 +238,39 @@ func TestADryRunKnowsThatAGuestMayNoLongerUseAPort(t *testing.T) {
 		if err := d.Check(s.Context()); err == nil || !strings.HasSuffix(err.Error(), "e:gate") {
 			s.Errorf("got %v", err)
 		}
+	})
+}
+
+// Each summary covers 150 of the application's own services, so the search for the other owner's is long.
+func TestARunWaitsForTheRationOfSearches(t *testing.T) {
+	asShop(t, func(s *shop) {
+		file := func(firstVLAN int) provision.Batch {
+			text := ends
+			for i := range 150 {
+				text += fmt.Sprintf("site%d,10.0.%d.0/24,w,,,e,,\n", i, i)
+			}
+			for i := firstVLAN; i < firstVLAN+600; i++ {
+				text += fmt.Sprintf("vlan%d,10.0.0.0/8,w,p,%d,e,,\n", i, i)
+			}
+			return parse(text)
+		}
+		s.stop()
+		other := s.cluster.Grant("other")
+		ctx, cancel := context.WithCancel(s.Context())
+		var ticking sync.WaitGroup
+		defer ticking.Wait()
+		defer cancel()
+		ticking.Go(func() { // The stand-in's block time does not pass by itself.
+			for ctx.Err() == nil {
+				stop := s.cluster.SaveWrites()
+				time.Sleep(time.Second)
+				stop()
+				s.cluster.Publish(s.cluster.Pause(time.Second))
+			}
+		})
+		must.Pass(s, s.apply(s.Context(), file(1), true))
+		must.Get(parse(ends+"backup,172.16.0.0/24,w,,,e,,\n").Save(s.Context(), s.reader, other))
+		must.Pass(s, s.apply(s.Context(), file(1001), true))
+		s.mustMatch(file(1001))
 	})
 }

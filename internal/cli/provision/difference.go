@@ -73,12 +73,12 @@ func (b Batch) Compare(ctx context.Context, c *client.Client, key keys.Public[ke
 
 // Check returns the refusal that saving it would meet.
 func (d *Difference) Check(ctx context.Context) error {
-	_, err := d.inSomeOrder(func(parts []Batch) (Tally, error) { return Tally{}, d.rehearser.try(ctx, parts) })
+	_, err := d.inSomeOrder(func(parts []part) (Tally, error) { return Tally{}, d.rehearser.try(ctx, parts) })
 	return err
 }
 
 // inSomeOrder tries to remove a service just before its traffic is taken, or else last. It removes any sooner only if the grant's quotas need that.
-func (d *Difference) inSomeOrder(try func([]Batch) (Tally, error)) (tally Tally, err error) {
+func (d *Difference) inSomeOrder(try func([]part) (Tally, error)) (tally Tally, err error) {
 	if len(d.puts)+len(d.removals) == 0 {
 		return tally, nil
 	}
@@ -98,7 +98,7 @@ func (d *Difference) inSomeOrder(try func([]Batch) (Tally, error)) (tally Tally,
 		orders = append(orders, slices.Concat(d.removals, d.puts))
 	}
 	for _, b := range orders {
-		var parts []Batch
+		var parts []part
 		if parts, err = cut(b.ordered(d.holdings, true)); err != nil {
 			return Tally{}, err
 		}
@@ -138,7 +138,7 @@ func (b Batch) Prepare(ctx context.Context, c *client.Client, key keys.Private[k
 // has a version at which the services matched the file, and serves to wait for the whole file.
 func (c *Change) Save(ctx context.Context) (Tally, error) {
 	var writes uint64
-	tally, err := c.inSomeOrder(func(parts []Batch) (Tally, error) {
+	tally, err := c.inSomeOrder(func(parts []part) (Tally, error) {
 		if writes = uint64(len(parts)); writes > 1 {
 			if err := c.rehearser.try(ctx, parts); err != nil {
 				return Tally{}, err

@@ -183,7 +183,7 @@ func (o *ordering) add(item Item, blockers []string) {
 }
 
 // cut makes writes of steps, and keeps their order.
-func cut(steps []step) (parts []Batch, _ error) {
+func cut(steps []step) (parts []part, _ error) {
 	// A cut before a place parts no steps that are tied, or near, if that place has itself here.
 	tied, near, items := make([]int, len(steps)+1), make([]int, len(steps)+1), make(Batch, len(steps))
 	tied[len(steps)], near[len(steps)] = len(steps), len(steps)
@@ -205,7 +205,7 @@ func cut(steps []step) (parts []Batch, _ error) {
 		if end == start {
 			return nil, items[start].blame(fmt.Errorf("its pair needs more changes at once than the %d of one write; nothing was sent", items[start:].room()))
 		}
-		parts, start = append(parts, items[start:end:end]), end
+		parts, start = append(parts, part{Batch: items[start:end:end]}), end
 	}
 	return parts, nil
 }

@@ -105,7 +105,7 @@ func (b Batch) Save(ctx context.Context, c *client.Client, key keys.Private[keys
 		return Tally{}, err
 	}
 	if b.room() == len(b) {
-		tally, err := send(ctx, app, []Batch{b})
+		tally, err := send(ctx, app, []part{{Batch: b}})
 		if err == nil && b[0].Put != nil {
 			tally.Revision = b.revision(ctx, c, key.Public(), tally.last)
 		}

@@ -6,15 +6,29 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/process/opaque"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
-// ahead is how many writes are in flight.
-const ahead = 8
+const (
+	// ahead is how many writes are in flight.
+	ahead = 8
+	// A write that finds its second's ration of searches used up is sent again a second later, up to so many times.
+	rationTries = 10
+)
+
+// part is one write. If it is rationed, it has nothing in flight beside it, so that it can be sent again.
+type part struct {
+	Batch
+	rationed bool
+}
 
 // rehearser tries writes without sending them. It reads what it needs once.
 type rehearser struct {
@@ -24,8 +38,8 @@ type rehearser struct {
 	rehearsal *view.Rehearsal
 }
 
-// try returns the refusal that the controllers would give.
-func (r *rehearser) try(ctx context.Context, parts []Batch) error {
+// try returns the refusal that the controllers would give, and marks the parts that are rationed.
+func (r *rehearser) try(ctx context.Context, parts []part) error {
 	if r.rehearsal == nil {
 		read, _, err := r.client.Rehearsal(ctx, r.key.String(), client.AtLeast(r.atLeast))
 		if err != nil {
@@ -37,9 +51,9 @@ func (r *rehearser) try(ctx context.Context, parts []Batch) error {
 	for i, part := range parts {
 		writes[i] = part.operations()
 	}
-	outcomes, err := r.rehearsal.Try(writes)
-	for i, o := range outcomes {
-		if o.Refusal != 0 {
+	trials, err := r.rehearsal.Try(writes)
+	for i, o := range trials {
+		if parts[i].rationed = o.Rationed; o.Refusal != 0 {
 			return parts[i].explain(&client.RefusedError{Result: o.Result, Operation: o.Operation, Reason: o.Reason})
 		}
 	}
@@ -47,27 +61,33 @@ func (r *rehearser) try(ctx context.Context, parts []Batch) error {
 }
 
 // send saves writes in order, and begins no more once one has failed. One that removes a service waits until all before it are saved.
-func send(ctx context.Context, app *client.Application, parts []Batch) (tally Tally, failure error) {
+func send(ctx context.Context, app *client.Application, parts []part) (tally Tally, failure error) {
 	var waits []func() (client.Saved, error)
 	tally.written = map[string]uint64{}
 	for i, part := range parts {
-		for failure == nil && len(waits) < min(i+ahead, len(parts)) && (len(waits) == i || !parts[len(waits)].removes()) {
+		for failure == nil && len(waits) < min(i+ahead, len(parts)) && (len(waits) == i || parts[len(waits)].mayJoin(parts[i])) {
 			waits = append(waits, app.Begin(ctx, parts[len(waits)].operations()...))
 		}
 		if i == len(waits) {
 			break
 		}
 		saved, err := waits[i]()
+		for try := 1; part.rationed && try < rationTries && isOverRation(err) && elapsed.Pause(ctx, time.Second); try++ {
+			saved, err = app.Write(ctx, part.operations()...)
+		}
 		if err == nil {
-			tally.Items, tally.Version, tally.last = tally.Items+len(part), max(tally.Version, saved.Version), saved
+			tally.Items, tally.Version, tally.last = tally.Items+len(part.Batch), max(tally.Version, saved.Version), saved
 			for _, name := range part.names() {
 				tally.written[name] = saved.Revision
 			}
 		} else if failure = cmp.Or(failure, part.explain(err)); errors.Is(err, client.ErrUnconfirmed) {
-			tally.Unconfirmed += len(part)
+			tally.Unconfirmed += len(part.Batch)
 		}
 	}
-	all := len(slices.Concat(parts...))
+	all := 0
+	for _, part := range parts {
+		all += len(part.Batch)
+	}
 	switch {
 	case tally.Unconfirmed > 0:
 		failure = fmt.Errorf("%w\n%d of the %d are known to be saved, and %d more may be; it is safe to run the command again", failure, tally.Items, all, tally.Unconfirmed)
@@ -77,8 +97,14 @@ func send(ctx context.Context, app *client.Application, parts []Batch) (tally Ta
 	return tally, failure
 }
 
-func (b Batch) removes() bool {
-	return slices.ContainsFunc(b, func(item Item) bool { return item.Put == nil })
+// mayJoin reports whether a part may be sent while an earlier one is the first in flight.
+func (p part) mayJoin(first part) bool {
+	return !p.rationed && !first.rationed && !slices.ContainsFunc(p.Batch, func(item Item) bool { return item.Put == nil })
+}
+
+func isOverRation(err error) bool {
+	refused, is := errors.AsType[*client.RefusedError](err)
+	return is && strings.HasPrefix(refused.Reason, plan.TooManyOverlaps.Error())
 }
 
 func (b Batch) operations() (operations []*client.Operation) {

@@ -41,6 +41,9 @@ func (p *Plan) Admit(body []byte, now int64) error {
 			return err
 		}
 	}
+	if err := p.admitUndrains(c); err != nil {
+		return err
+	}
 	if !c.Judged.IsZero() && c.Judged != p.Hash() {
 		return errors.New("the drains have changed since the change was judged")
 	}

@@ -180,6 +180,21 @@ func (p *Plan) editDrains(edit *pb.PlanEdit) error {
 	return nil
 }
 
+// admitUndrains refuses the end of a drain that is not listed. A cairnctl that knows nothing of drains' ducts sends that, and would report success.
+func (p *Plan) admitUndrains(c *Change) error {
+	if !c.OnCall || !p.DrainsNameDucts() {
+		return nil
+	}
+	edit, err := c.Edit()
+	for _, target := range edit.GetUndrain() {
+		d, _ := p.Aim(ParseDrain(&pb.PlanDrain{Target: target})) // The change applies.
+		if _, listed := slices.BinarySearchFunc(p.head.Drains, d, compareDrains); !listed {
+			return fmt.Errorf("the plan lists no such drain of %s; upgrade cairnctl, if it is of an earlier release", p.DrainedText(d))
+		}
+	}
+	return err
+}
+
 func checkNote(note string) error {
 	if len(note) > MaxNote {
 		return fmt.Errorf("the note has %d bytes; the limit is %d", len(note), MaxNote)

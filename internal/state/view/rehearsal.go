@@ -33,8 +33,15 @@ func NewRehearsal(p *plan.Plan, g *plan.Grant, time int64, records []merkle.Entr
 	return &Rehearsal{&View{state: state{tree: tree, rules: rules, plan: p, time: time}}, g}, err
 }
 
-// Try applies some writes in turn, a second apart, and keeps nothing. It returns the outcomes up to the first that is refused.
-func (r *Rehearsal) Try(writes [][]*pb.Operation) (outcomes []fact.Outcome, _ error) {
+// Trial is what came of a write in a rehearsal.
+type Trial struct {
+	fact.Outcome
+	// Rationed says that its searches for conflicts are long, so that it may be refused in the same second as another such.
+	Rationed bool
+}
+
+// Try applies some writes in turn, a second apart, and keeps nothing. It returns their trials up to the first that is refused.
+func (r *Rehearsal) Try(writes [][]*pb.Operation) (trials []Trial, _ error) {
 	ed, g := r.before.edit(nil), r.grant
 	for i, operations := range writes {
 		w := &pb.Write{Application: g.Name, Generation: g.Generation, Number: ed.Writer(g.ID).Position + 1, Operations: operations}
@@ -42,9 +49,9 @@ func (r *Rehearsal) Try(writes [][]*pb.Operation) (outcomes []fact.Outcome, _ er
 			return nil, fmt.Errorf("a rehearsal: %w", err)
 		}
 		outcome := must(fact.DecodeOutcome(ed.record(fact.OutcomeKey(g.ID, w.Number))))
-		if outcomes = append(outcomes, outcome); outcome.Result != pb.WriteResult_WRITE_RESULT_APPLIED {
+		if trials = append(trials, Trial{outcome, ed.Writer(g.ID).Searched > 0}); outcome.Result != pb.WriteResult_WRITE_RESULT_APPLIED {
 			break
 		}
 	}
-	return outcomes, nil
+	return trials, nil
 }
