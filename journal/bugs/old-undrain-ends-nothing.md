@@ -7,6 +7,8 @@
 
 **Cause.** The old program drops a drain's duct as it decodes the head, so it names the links' own drains. `editDrains` takes an undrain that matches no drain. Only the operators' changes are refused for being drafted under earlier rules.
 
-**Open.** Under rules 5, have `Admit` refuse an on-call change with an undrain that matches no listed drain. The present `cairnctl` sends none.
+**Fix** (another model). Under rules 5, `Admit` refuses an on-call change with an undrain that matches no listed drain. The present `cairnctl` sends none.
 
-**Test.** The case `saved/old-undrain-ends-nothing`.
+**Test.** `TestAnUndrainThatWouldEndNothingIsRefused` in internal/cli/change, and the case `saved/old-undrain-ends-nothing`.
+
+**Cost.** While the plan lists a duct's drain that has run out, an old `cairnctl` cannot drain either, since it tries to clear that away. The controllers' error says to upgrade it.

@@ -9,6 +9,10 @@ It needs prefixes that cover many of the application's own services, and another
 **Cause.** `Rehearsal.Try` applies the writes a second apart, so each has all of `stepsPerSecond`. `send` has up to eight in flight, which share one second's steps, and gives up at the first refusal.
 If one write alone needs more steps, the file is refused on every run, though the message says to try again later.
 
-**Open.** Have the rehearsal count each write's steps. Cut writes so that each fits, and send one with long searches only a second after the last, or again after `TooManyOverlaps`.
+**Fix** (another model). The rehearsal marks each write whose searches are long. Such a write has nothing in flight beside it, and is sent again a second later if it finds the ration used up.
+To sleep by the local clock alone was rejected, as the ration goes by block time and another holder of the key can spend it.
+A write that by itself needs more than a second's steps is still refused on every run, but by the rehearsal, before anything is sent.
 
-**Test.** The case `saved/rehearsed-apply-stops-half-way`.
+**Test.** `TestARunWaitsForTheRationOfSearches` in internal/cli/provision, and the case `saved/rehearsed-apply-stops-half-way`.
+
+**Cost.** Such a run takes up to a second for each write, and leaves refused writes in the history.
