@@ -7,6 +7,8 @@ The waiting order took the room of one line, which stayed down as `no_capacity`.
 
 **Cause.** `ordering.visit` breaks a cycle by removing a service and putting it again. `transaction.keepRight` ends a service's right to room at its removal, even if the same write puts it back. So it returns as the newest.
 
-**Open.** Under rules 5, let a put inherit the right of the service with its name that the same write removed. A cycle that spans several writes then still loses one, so `apply` and its dry run should refuse that, or name the service.
+**Fix** (another model). Under rules 5, a put inherits the right of the service with its name that the same write removed. `apply` and its dry run refuse an exchange that would part those two for a service with a bandwidth.
 
-**Test.** The case `saved/swap-by-apply-loses-room`.
+**Test.** `TestARightFollowsItsServiceAndHeedsOnlyItsFirstSwitch` in internal/state/view, `TestAnExchangeTooLongForOneWriteIsRefusedIfItWouldCostRoom` in internal/cli/provision, and the case `saved/swap-by-apply-loses-room`.
+
+**Cost.** A cycle of over 255 services with bandwidths takes two files. A service with a new name is still a new order, and so goes last.

@@ -31,6 +31,12 @@ func (m *model) keepRight(was, is *pb.PlanService) {
 	assign(b, b.rights, is.Id, r, true)
 }
 
+// inheritRight is for a service that its write had removed.
+func (m *model) inheritRight(is *pb.PlanService, r right) {
+	r.first = uint64(is.From)
+	assign(&m.book, m.book.rights, is.Id, r, is.Bandwidth != 0)
+}
+
 func (m *model) rankOf(number uint64) uint64 {
 	const run, size = 1 << 20, 64 << 20
 	if number < run {

@@ -59,7 +59,11 @@ func TestCheckerAndViewAgreeOnRightsBeforeAndAfterFinalizing(t *testing.T) {
 		if rng.IntN(8) == 0 {
 			o = viewtest.Remove(fmt.Sprint(n))
 		}
-		_, _ = d.call("a", []*pb.Operation{o, viewtest.Put("bad", "no prefix", "", "")}[:1+rng.IntN(8)/7]...)
+		operations := []*pb.Operation{o, viewtest.Put("bad", "no prefix", "", "")}[:1+rng.IntN(8)/7]
+		if i%4 == 0 {
+			operations = slices.Insert(operations, 0, viewtest.Remove(fmt.Sprint(n)))
+		}
+		_, _ = d.call("a", operations...)
 		d.commit(d.anyIngress(rng), d.anyIngress(rng), d.anyIngress(rng))
 		for _, record := range d.view.Tree().Scan(merkle.Prefix(fact.RightsPrefix())) {
 			right := must.Get(fact.DecodeRight(record))

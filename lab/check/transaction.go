@@ -86,13 +86,22 @@ func (s *service) overlaps(o *service) bool {
 // transact applies all of a write's operations, or none.
 func (m *model) transact(a *application, operations []*pb.Operation) (r refusal, operation int, detail string) {
 	defer func() { m.book.end(r == 0) }()
-	named := map[string][]string{}
+	named, removed := map[string][]string{}, map[string]right{}
 	for i, o := range operations {
+		if s := a.services[o.Remove]; s != nil {
+			if r, has := m.book.rights[s.Id]; has {
+				removed[o.Remove] = r
+			}
+		}
 		if s := a.services[o.Put.GetName()+o.Remove]; s != nil && m.newRules() {
 			named[s.Name] = append(named[s.Name], s.Constraints.GetDiverseFrom())
 		}
 		if r, detail := m.operate(a, o); r != 0 {
 			return r, i, detail
+		}
+		if r, has := removed[o.Put.GetName()]; has {
+			m.inheritRight(a.services[o.Put.Name].PlanService, r)
+			delete(removed, o.Put.Name)
 		}
 	}
 	for i, o := range operations {

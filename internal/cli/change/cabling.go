@@ -62,7 +62,9 @@ func CablingOf(p *plan.Plan, network client.Network, conditions map[string]clien
 		unheard[s.Name] = s.Absent || s.Restored
 	}
 	idle := map[ident.Switch]bool{}
-	unfiltering := func(f client.Fault) bool { return f.Kind == "filter_lost" && f.Port == "" || f.Kind == "appliance_cut_off" }
+	unfiltering := func(f client.Fault) bool {
+		return f.Kind == "filter_lost" && f.Port == "" || f.Kind == "appliance_cut_off"
+	}
 	for id := range uint32(p.NumSwitches()) {
 		name := p.Switch(ident.Switch(id)).Name
 		if idle[ident.Switch(id)] = !forwards(name); unheard[name] || !forwards(name) || slices.ContainsFunc(conditions[name].Faults, unfiltering) {

@@ -23,7 +23,8 @@ func Undrain(base *plan.Plan, now time.Time, target netfile.Port) (*Proposal, er
 	return undrain(base, now, drainsAt(base, now, aimed.SameTarget))
 }
 
-// UndrainDuct is Undrain for the drains that were made for a duct, even if their links have left it. If there are none, it ends the own drains of its links.
+// UndrainDuct is Undrain for the drains that were made for a duct, even if their links have left it. If there are none, it
+// ends its links' own drains, and those for ducts that they no longer lie in, as after a new name.
 func UndrainDuct(base *plan.Plan, now time.Time, duct string) (*Proposal, error) {
 	if own := drainsAt(base, now, func(d plan.Drain) bool { return d.Duct == duct }); len(own) > 0 {
 		return undrain(base, now, own)
@@ -32,7 +33,10 @@ func UndrainDuct(base *plan.Plan, now time.Time, duct string) (*Proposal, error)
 	if err != nil {
 		return nil, err
 	}
-	return undrain(base, now, drainsAt(base, now, func(d plan.Drain) bool { return d.Duct == "" && slices.ContainsFunc(aimed, d.SameTarget) }))
+	return undrain(base, now, drainsAt(base, now, func(d plan.Drain) bool {
+		link, _ := base.LinkAt(d.Switch, d.Port)
+		return slices.ContainsFunc(aimed, d.SameTarget) && !slices.Contains(base.LinksIn(d.Duct), link)
+	}))
 }
 
 func drainsAt(p *plan.Plan, now time.Time, picks func(plan.Drain) bool) []plan.Drain {

@@ -54,6 +54,17 @@ func TestCrewsEndOnlyTheirOwnDrains(t *testing.T) {
 	s.refuses("cairnctl undrain --duct bridge"+onCallKey, "for other work")
 }
 
+func TestAnUndrainDoesNotOverlookTheDrainsOfADuctsFormerName(t *testing.T) {
+	s := crews(founded(t))
+	s.says("cairnctl drain --duct north" + onCallKey)
+	s.says("cairnctl plan export renamed")
+	s.says("write renamed/links.csv a,a_port,b,b_port,cost,duct w1,1,w2,1,1, w2,2,fw,1,10, fw,2,e2,2,10, w2,3,e2,3,5,bridge;upper w2,4,e2,4,5,upper e1,1,e2,1,1,")
+	s.change("--network renamed")
+	s.refuses("cairnctl undrain --duct upper"+onCallKey, "for the duct north")
+	s.says("cairnctl undrain --duct north" + onCallKey)
+	s.wantDrained()
+}
+
 func TestAWaitForADuctHoldsItsVersion(t *testing.T) {
 	s := crews(founded(t))
 	s.cluster.via = func(string, string) ([]*client.ServiceStatus, error) {

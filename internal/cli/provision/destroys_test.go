@@ -274,3 +274,21 @@ func TestARunWaitsForTheRationOfSearches(t *testing.T) {
 		s.mustMatch(file(1001))
 	})
 }
+
+func TestAnExchangeTooLongForOneWriteIsRefusedIfItWouldCostRoom(t *testing.T) {
+	asShop(t, func(s *shop) {
+		rotated := func(by int) provision.Batch {
+			text := "name,prefix,from,to,bandwidth\n"
+			for i := range 300 {
+				text += fmt.Sprintf("s%d,10.%d.%d.0/24,w,e,1M\n", i, (i+by)%300/256, (i+by)%300%256)
+			}
+			return parse(text)
+		}
+		must.Pass(s, s.apply(s.Context(), rotated(0), false))
+		if err := s.apply(s.Context(), rotated(1), false); err == nil || !strings.Contains(err.Error(), "Nothing was sent") {
+			s.Errorf("got %v", err)
+		}
+		s.mustMatch(rotated(0))
+		must.Pass(s, s.apply(s.Context(), rotated(150), false))
+	})
+}

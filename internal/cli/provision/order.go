@@ -176,6 +176,9 @@ func (o *ordering) add(item Item, blockers []string) {
 			s.near = min(s.near, at)
 		}
 	}
+	if at, gone := o.removed[item.name()]; gone && plan.SpecRow(item.Put).Bandwidth != 0 { // It keeps its room only within one write.
+		s.tied = min(s.tied, at)
+	}
 	if item.Put == nil {
 		o.removed[item.name()] = here
 	}
@@ -203,7 +206,7 @@ func cut(steps []step) (parts []part, _ error) {
 			end = last(tied)
 		}
 		if end == start {
-			return nil, items[start].blame(fmt.Errorf("its pair needs more changes at once than the %d of one write; nothing was sent", items[start:].room()))
+			return nil, items[start].blame(fmt.Errorf("to keep a pair together, or a service's bandwidth through an exchange, needs more changes at once than the %d of one write; make them in several steps. Nothing was sent", items[start:].room()))
 		}
 		parts, start = append(parts, part{Batch: items[start:end:end]}), end
 	}

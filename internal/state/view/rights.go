@@ -57,6 +57,30 @@ func (t *transaction) keepRight(was, is plan.Service) {
 	t.set(fact.RightKey(is.ID), nil, right.Record())
 }
 
+// setRightAside is keepRight for a write's removal. Services that exchange their traffic need one of them removed and put again, which must not cost it its room.
+func (t *transaction) setRightAside(was plan.Service) {
+	if was.ID == 0 || was.Bandwidth == 0 || t.rules < evidence.Rules5 {
+		return
+	}
+	t.flush()
+	if right, known := t.Right(was.ID); known {
+		if t.setAside == nil {
+			t.setAside = map[string]fact.Right{}
+		}
+		t.setAside[was.Name] = right
+	}
+	t.keepRight(was, plan.Service{})
+}
+
+// returnRight follows keepRight for a put.
+func (t *transaction) returnRight(is plan.Service) {
+	right, aside := t.setAside[is.Name]
+	if delete(t.setAside, is.Name); aside && is.Bandwidth != 0 {
+		right.First = is.From
+		t.set(fact.RightKey(is.ID), t.record(fact.RightKey(is.ID)), right.Record())
+	}
+}
+
 // keepPlannedRights follows the changes of the operators' services since an earlier plan.
 func (ed *Editor) keepPlannedRights(old *plan.Plan) {
 	if old == ed.plan || ed.rules < evidence.Rules5 {

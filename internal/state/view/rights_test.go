@@ -29,6 +29,11 @@ func TestARightFollowsItsServiceAndHeedsOnlyItsFirstSwitch(t *testing.T) {
 	if right, _ := n.View.Right(is.ID); is.ID == was.ID || left || right.Granted != 30e6 || right.Rank != first.Rank || first.Rank == 0 {
 		t.Fatalf("the right was %+v, and is %+v", first, right)
 	}
+	n.Commit(app.Sign(viewtest.Remove("web"), viewtest.Put("web", "12.0.0.0/8 50M", "a", "b")))
+	is, _ = n.View.Service(app.ID, "web")
+	if right, _ := n.View.Right(is.ID); right.Granted != 30e6 || right.Rank != first.Rank {
+		t.Fatalf("after a removal and a put in one write it is %+v", right)
+	}
 	n.Commit(app.Sign(viewtest.Remove("web")))
 	if _, left := n.View.Right(is.ID); left {
 		t.Error("it outlasts its service")

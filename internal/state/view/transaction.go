@@ -22,6 +22,8 @@ type transaction struct {
 	undo []merkle.Entry
 	// partners has, by name, those that the write's services had before each operation.
 	partners map[string][]string
+	// setAside has, by name, the rights of the services that the write has removed, and not put again.
+	setAside map[string]fact.Right
 	// detail goes with a refusal.
 	detail string
 }
@@ -67,7 +69,7 @@ func (t *transaction) operate(op *pb.Operation) plan.Refusal {
 	if op.Put == nil {
 		t.withdraw(old)
 		t.set(key, record, nil)
-		t.keepRight(old, plan.Service{})
+		t.setRightAside(old)
 		return t.rebook(old.Bandwidth, 0)
 	}
 
@@ -89,6 +91,7 @@ func (t *transaction) operate(op *pb.Operation) plan.Refusal {
 		return refusal
 	}
 	t.keepRight(old, s)
+	t.returnRight(s)
 	return t.rebook(old.Bandwidth, s.Bandwidth)
 }
 
