@@ -6,7 +6,7 @@
 
 **Cause.** A first fragment had to show one of eleven listed protocols.
 
-**Fix.** The stage First lists those that it must not show: none, and IPv6's extension headers.
+**Fix.** The stage Protocol lists those that it must not show: none, and IPv6's extension headers.
 
 **Test.** The trial "fragments" of `TestFeatures` in lab/ovs/trial, and the case `traffic/pass-all-filter-drops-fragments`.
 

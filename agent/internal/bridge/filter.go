@@ -3,7 +3,6 @@ package bridge
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -21,7 +20,7 @@ type filterState struct {
 	usable, hasFlows, translates bool
 }
 
-// filterWatch follows the flows of a filter's bridge. It writes only [pipeline.FilterFlows] and [pipeline.LineFlows].
+// filterWatch follows the flows of a filter's bridge. It writes only [pipeline.FilterFlows] and [pipeline.Needs.Flows].
 type filterWatch struct {
 	conn       *openflow.Conn
 	monitor    *openflow.Monitor
@@ -30,21 +29,21 @@ type filterWatch struct {
 	mu sync.Mutex
 	// These have the keys of the flows that do so.
 	tracksOutside, translates map[string]bool
-	// own has the keys of Cairn's, and forLines those of them that lines need.
-	own, forLines map[string]bool
+	// own has the keys of Cairn's, and derived those of them that follow from the operator's.
+	own, derived map[string]bool
 	// changes counts those of all flows.
 	changes uint64
 
-	// served is the state for which the lines last got their flows, or were refused them.
+	// served is the state for which those were last written, or refused.
 	served struct {
-		lines   pipeline.Lines
+		needs   pipeline.Needs
 		changes uint64
 		refused bool
 	}
 }
 
 func watchFilter(ctx context.Context, daemon vswitchd.Daemon, bridge string, changed func()) (w *filterWatch, err error) {
-	w = &filterWatch{tracksOutside: map[string]bool{}, translates: map[string]bool{}, own: map[string]bool{}, forLines: map[string]bool{}}
+	w = &filterWatch{tracksOutside: map[string]bool{}, translates: map[string]bool{}, own: map[string]bool{}, derived: map[string]bool{}}
 	w.complaints.Interval = time.Minute
 	if w.conn, err = daemon.Connect(ctx, bridge, func(openflow.Event) {}, (*openflow.Conn).ShowFragmentsPorts); err != nil {
 		return nil, err
@@ -77,7 +76,7 @@ func (w *filterWatch) flowChanged(c openflow.Change) {
 	note(w.tracksOutside, c.Does(func(a openflow.Action) bool { return a.TracksOutside(pipeline.ZoneBits) }))
 	note(w.translates, c.Does(openflow.Action.Translates))
 	note(w.own, pipeline.IsFilterFlow(c.Flow))
-	note(w.forLines, pipeline.IsLineFlow(c.Flow))
+	note(w.derived, pipeline.IsDerivedFlow(c.Flow))
 }
 
 // look also returns those of Cairn's flows that the bridge lacks. One with none of the operator's passes nothing, and needs none.
@@ -85,7 +84,7 @@ func (w *filterWatch) look() (s filterState, lacking []openflow.Change) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s = filterState{len(w.tracksOutside) == 0, w.monitor.Len() > len(w.own), len(w.translates) > 0}
-	if !s.hasFlows || len(w.own)-len(w.forLines) == len(pipeline.FilterFlows) {
+	if !s.hasFlows || len(w.own)-len(w.derived) == len(pipeline.FilterFlows) {
 		return s, nil
 	}
 	for _, f := range pipeline.FilterFlows {
@@ -96,17 +95,17 @@ func (w *filterWatch) look() (s filterState, lacking []openflow.Change) {
 	return s, lacking
 }
 
-// tally returns how many changes there have been, and how many flows are for lines.
-func (w *filterWatch) tally() (changes uint64, forLines int) {
+// tally returns how many changes there have been, and how many flows are derived.
+func (w *filterWatch) tally() (changes uint64, derived int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.changes, len(w.forLines)
+	return w.changes, len(w.derived)
 }
 
-// serve gives the bridge just the flows that some lines need. If it refuses those it gets none, so the lines pass nothing.
-func (w *filterWatch) serve(lines pipeline.Lines) (refusal error) {
-	changes, forLines := w.tally()
-	if forLines == 0 && lines.Equal(pipeline.Lines{}) || changes == w.served.changes && lines.Equal(w.served.lines) && !w.served.refused {
+// serve gives the bridge just the flows that follow from the operator's. If it refuses those it gets none for lines, which then pass nothing.
+func (w *filterWatch) serve(needs pipeline.Needs) (refusal error) {
+	changes, derived := w.tally()
+	if derived == 0 && needs.Equal(pipeline.Needs{}) || changes == w.served.changes && needs.Equal(w.served.needs) && !w.served.refused {
 		w.served.refused = false
 		return nil
 	}
@@ -119,15 +118,18 @@ func (w *filterWatch) serve(lines pipeline.Lines) (refusal error) {
 	}
 	held := map[string]openflow.Flow{}
 	operators := slices.DeleteFunc(flows, func(f openflow.Flow) bool {
-		if pipeline.IsLineFlow(f) {
+		if pipeline.IsDerivedFlow(f) {
 			held[f.Key()] = f
 		}
 		return pipeline.IsFilterFlow(f)
 	})
-	if refusal = w.replace(held, pipeline.LineFlows(operators, lines)); refusal != nil {
-		refusal = errors.Join(refusal, w.replace(held, nil))
+	for _, attempt := range []pipeline.Needs{needs, {Guards: needs.Guards}, {}} {
+		err := w.replace(held, attempt.Flows(operators))
+		if refusal = cmp.Or(refusal, err); err == nil {
+			break
+		}
 	}
-	w.served.lines, w.served.changes, w.served.refused = lines, changes, refusal != nil
+	w.served.needs, w.served.changes, w.served.refused = needs, changes, refusal != nil
 	return refusal
 }
 
@@ -195,15 +197,15 @@ func (fs filters) state(ctx context.Context, c *Config, bridge string, changed f
 	return s
 }
 
-// serve follows state, and reports false if the bridge refuses the flows that its lines need.
-func (fs filters) serve(c *Config, bridge string, lines pipeline.Lines) bool {
+// serve follows state, and reports false if the bridge refuses the flows that it needs.
+func (fs filters) serve(c *Config, bridge string, needs pipeline.Needs) bool {
 	w := fs[bridge]
 	if w == nil || c.ReportOnly {
 		return true
 	}
-	if err := w.serve(lines); err != nil {
+	if err := w.serve(needs); err != nil {
 		w.complaints.Do(func() {
-			c.Log.Error("a filter refuses Cairn's flows, so the frames of Ethernet lines are dropped", "bridge", bridge, "error", err)
+			c.Log.Error("a filter refuses flows that Cairn derives from its rules, so its Ethernet lines are dropped; raise its limit on flows", "bridge", bridge, "error", err)
 		})
 	}
 	return !w.served.refused

@@ -34,8 +34,8 @@ type program struct {
 	refused map[string]error
 	// needs counts the rules that have each.
 	needs map[need]int
-	// These are the lines that pass each filter.
-	ingressLines, waypointLines pipeline.Lines
+	// These say what each filter needs of Cairn.
+	ingressNeeds, waypointNeeds pipeline.Needs
 	// fresh has the zones that are to be flushed before any flow is laid.
 	fresh []uint16
 	// counters is nil unless metrics are served.
@@ -76,11 +76,11 @@ func (p *program) update(u update, ports pipeline.Switch) (reissued bool, err er
 	}
 	was := p.sw
 	p.sw.Links, p.sw.Ports, p.sw.Handover, p.sw.Waypoint = ports.Links, ports.Ports, ports.Handover, ports.Waypoint
-	p.sw.TellsTags, p.sw.TagsAside = ports.TellsTags, ports.TagsAside
+	p.sw.Kernel, p.sw.TwoTags = ports.Kernel, ports.TwoTags
 	if u.Adjacencies != nil {
 		p.sw.Adjacencies = u.Adjacencies
 	}
-	replugged := p.compiler == nil || was.TagsAside != p.sw.TagsAside || was.Waypoint != p.sw.Waypoint || !reflect.DeepEqual(was.Handover, p.sw.Handover) || !reflect.DeepEqual(was.Ports, p.sw.Ports)
+	replugged := p.compiler == nil || was.Kernel != p.sw.Kernel || was.TwoTags != p.sw.TwoTags || was.Waypoint != p.sw.Waypoint || !reflect.DeepEqual(was.Handover, p.sw.Handover) || !reflect.DeepEqual(was.Ports, p.sw.Ports)
 
 	stale := slices.AppendSeq(slices.Collect(maps.Keys(u.Set)), maps.Keys(u.Removed))
 	if replugged || r.members || r.rules || len(r.claims) > 0 {
@@ -91,7 +91,7 @@ func (p *program) update(u update, ports pipeline.Switch) (reissued bool, err er
 		}
 		stale = p.appendAffected(stale, replugged, overlap(r.claims, &table))
 	}
-	if replugged || r.members || u.Adjacencies != nil || !reflect.DeepEqual(was.Links, p.sw.Links) || !maps.Equal(was.Mixed, p.sw.Mixed) || was.TellsTags != p.sw.TellsTags {
+	if replugged || r.members || u.Adjacencies != nil || !reflect.DeepEqual(was.Links, p.sw.Links) || !maps.Equal(was.Mixed, p.sw.Mixed) {
 		if err := p.compileBase(); err != nil {
 			p.compiler = nil
 			return reissued, err
@@ -183,7 +183,7 @@ func (p *program) renewCompiler(table segment.Table) (reissued bool, err error) 
 	whole := p.sw
 	whole.Table = table
 	if p.compiler, err = pipeline.NewCompiler(whole); err == nil {
-		p.ingressLines, p.waypointLines = p.compiler.Lines()
+		p.ingressNeeds, p.waypointNeeds = p.compiler.Needs()
 	}
 	return reissued, err
 }

@@ -63,7 +63,7 @@ func (s *site) mtu(ofPort int) pipeline.MTU {
 // pipeline returns the switch's ports for the compiler.
 func (s *site) pipeline() pipeline.Switch {
 	sw := pipeline.Switch{Links: map[string]pipeline.Link{}, Ports: map[string]pipeline.Port{}}
-	sw.TellsTags, sw.TagsAside = s.Userspace && !s.TwoTags, !s.Userspace && !s.TwoTags
+	sw.Kernel, sw.TwoTags = !s.Userspace, s.TwoTags
 	for name := range s.present {
 		switch p := s.Ports[name]; p.Role {
 		case layout.Link:

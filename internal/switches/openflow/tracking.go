@@ -18,6 +18,9 @@ const (
 // Field returns the condition that an IP packet be that part.
 func (f Fragment) Field() Field { return Exactly(ipFragment, f) }
 
+// NoLaterFragment is the condition that it be a whole datagram or a first fragment.
+func NoLaterFragment() Field { return Masked(ipFragment, 1, 0, uint64(LaterFragment&^FirstFragment)) }
+
 // The fields that a bridge may hide in a first fragment.
 const (
 	TCPDst     = basic | 14
@@ -48,6 +51,18 @@ func (c *Conn) ShowsFragmentsPorts() (bool, error) {
 func (c *Conn) FlushZone(zone uint16) error {
 	const flushZone = 29
 	return c.tell(typeExperimenter, pack(uint32(nicira), uint32(flushZone), [6]byte{}, zone))
+}
+
+// LookUpConnection is a ct in a zone, which commits nothing and names no table.
+func LookUpConnection(zone uint16) Action {
+	const noFlags, noField, noTable = uint16(0), uint32(0), uint8(255)
+	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionTrack), noFlags, noField, zone, noTable, [5]byte{}))}
+}
+
+// ResumesAt returns the table at which a ct has the datapath start another pass, if it names one.
+func (a Action) ResumesAt() (table uint8, named bool) {
+	table, named = a.Table()
+	return table, named && a.extends(actionTrack)
 }
 
 // TracksOutside reports whether the action may keep state for more than the zone in those bits. That is a ct with another zone,

@@ -79,10 +79,10 @@ type Part struct {
 // Parts returns the flows of the switch with no rules and no backups.
 func (c *Compiler) Parts() []Part {
 	var forSpares []openflow.Flow
-	if c.sw.TagsAside {
+	if c.sw.addsSpareTags() {
 		forSpares = spareFlows()
 	}
-	return slices.Concat([]Part{{Flows: slices.Concat(fixedFlows, c.patchFlows(), forSpares, c.sw.Waypoint.flows(c.sw.Tickets.Secret))}}, c.portParts(), c.adjacencyParts())
+	return slices.Concat([]Part{{Flows: slices.Concat(fixedFlows, protocolFlows(c.sw.Kernel), c.patchFlows(), forSpares, c.sw.Waypoint.flows(c.sw.Tickets.Secret))}}, c.portParts(), c.adjacencyParts())
 }
 
 // Base returns the groups and the meters, with no flows.
@@ -96,7 +96,7 @@ func (c *Compiler) Base() Program {
 }
 
 // fixedFlows are the same at every switch.
-var fixedFlows = slices.Concat(twinFlows(), inspectFlows(), firstFlows(), rereadFlows(), judgedFlows(), untaggedFlows(), legibleFlows(), freshFlows(), readFlows(), codeFlows(), deadEndFlows(), []openflow.Flow{probeFlow()})
+var fixedFlows = slices.Concat(twinFlows(), inspectFlows(), rereadFlows(), judgedFlows(), untaggedFlows(), legibleFlows(), freshFlows(), readFlows(), codeFlows(), deadEndFlows(), []openflow.Flow{probeFlow()})
 
 // checkPorts makes sure that no frame can be taken in two roles.
 func (sw *Switch) checkPorts() (err error) {

@@ -47,7 +47,7 @@ func MixedPorts(rules []segment.Rule, ports map[string]Port) map[string]bool {
 	return mixed
 }
 
-func (c *Compiler) checksTags(port string) bool { return c.sw.Mixed[port] && c.sw.TellsTags }
+func (c *Compiler) checksTags(port string) bool { return c.sw.Mixed[port] && c.sw.tellsTags() }
 
 // admitFlows hand each of the port's frames that meets some conditions to the tenants, or to the twin.
 func (p Port) admitFlows(mixed bool, conditions ...openflow.Field) (flows []openflow.Flow) {

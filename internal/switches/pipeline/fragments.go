@@ -71,19 +71,27 @@ func inspectFlows() []openflow.Flow {
 	for _, version := range versions {
 		isIP := ethType.Is(uint64(version))
 		flows = append(flows,
-			Inspect.permit(part(version, openflow.WholeDatagram).With(isIP), show(openflow.IPProtocolBits, Visible)...),
+			Inspect.permit(part(version, openflow.WholeDatagram).With(isIP), show(openflow.IPProtocolBits, Protocol)...),
 			Inspect.permit(append(part(version, openflow.LaterFragment), isIP, takesFragments.Is(1)), leaveMarked(0)...),
-			Inspect.permit(append(part(version, openflow.FirstFragment), isIP, takesFragments.Is(1)), show(openflow.IPProtocolBits, First)...))
+			Inspect.permit(append(part(version, openflow.FirstFragment), isIP, takesFragments.Is(1)), show(openflow.IPProtocolBits, Protocol)...))
 	}
 	return flows
 }
 
-func firstFlows() (flows []openflow.Flow) {
+func protocolFlows(kernel bool) (flows []openflow.Flow) {
 	protocol := shown.Low(openflow.IPProtocolBits.Len())
 	for _, version := range versions {
+		whole, ofICMP := part(version, openflow.WholeDatagram), leaveByOutPort()
+		if kernel {
+			ofICMP = slices.Insert(ofICMP, 0, trim())
+		}
+		flows = append(flows, Protocol.permit(whole.With(protocol.Is(uint64(icmpOf[version]))), ofICMP...))
+		for _, other := range allBut(protocol, 0, uint64(icmpOf[version])) {
+			flows = append(flows, Protocol.permit(whole.With(other), leaveByOutPort()...))
+		}
 		special := slices.Clone(unfinished[version])
 		take := func(number uint8, do actions) {
-			special, flows = append(special, uint64(number)), append(flows, First.permit(firstOf(version, number).With(protocol.Is(uint64(number))), do...))
+			special, flows = append(special, uint64(number)), append(flows, Protocol.permit(firstOf(version, number).With(protocol.Is(uint64(number))), do...))
 		}
 		take(icmpOf[version], leaveMarked(0))
 		for _, p := range ported {
@@ -91,7 +99,7 @@ func firstFlows() (flows []openflow.Flow) {
 		}
 		slices.Sort(special)
 		for _, portless := range allBut(protocol, special...) {
-			flows = append(flows, First.permit(match{ofType(version), portless}, leaveMarked(1)...))
+			flows = append(flows, Protocol.permit(part(version, openflow.FirstFragment).With(portless), leaveMarked(1)...))
 		}
 	}
 	return flows
@@ -116,9 +124,9 @@ func judgedFlows() []openflow.Flow {
 // FilterFlows are Cairn's in a filter's bridge. Each hands a first fragment on to the operator's, and losing one only loses those.
 var FilterFlows = filterFlows()
 
-// IsFilterFlow reports whether a flow is just one of those, or one for lines.
+// IsFilterFlow reports whether a flow is just one of those, or one that [Needs.Flows] may return.
 func IsFilterFlow(f openflow.Flow) bool {
-	return IsLineFlow(f) || f.Cookie == cookie && slices.ContainsFunc(FilterFlows, f.Equal)
+	return IsDerivedFlow(f) || f.Cookie == cookie && slices.ContainsFunc(FilterFlows, f.Equal)
 }
 
 func filterFlows() (flows []openflow.Flow) {

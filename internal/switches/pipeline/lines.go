@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -38,62 +37,15 @@ func (t Ticket) lineMark() uint64 {
 	return ZoneBits.Into(uint64(t.Zone)) | stepInMark.Into(uint64(t.Step)) | ofLine.Mask()
 }
 
-// IsLineFlow reports whether a flow is of the kind that [LineFlows] returns.
-func IsLineFlow(f openflow.Flow) bool {
+func isForLines(f openflow.Flow) bool {
 	value, _ := f.Match.Bits(openflow.Mark)
-	return f.Cookie == cookie && value&ofLine.Mask() == ofLine.Mask()
+	return value&ofLine.Mask() == ofLine.Mask()
 }
 
 // ScreenedLine is one that starts at a port with an ingress filter.
 type ScreenedLine struct {
 	segment.Circuit
 	Ticket Ticket
-}
-
-// Lines are those that pass a filter's bridge.
-type Lines struct {
-	Screened []ScreenedLine
-	// Waypoint says that some pass it as a waypoint's.
-	Waypoint bool
-}
-
-// Equal reports whether two are the same.
-func (l Lines) Equal(other Lines) bool {
-	return l.Waypoint == other.Waypoint && slices.Equal(l.Screened, other.Screened)
-}
-
-// Lines returns those of the ingress filter, and of the waypoint's.
-func (c *Compiler) Lines() (ingress, waypoint Lines) {
-	for v, t := range c.sw.Tickets.Held {
-		switch at := v.Rule.Claim.Circuit; {
-		case v.Payload.Prefix.IsValid():
-		case !v.Screen:
-			waypoint.Waypoint = c.sw.Waypoint.Filter.Port != 0
-		case c.sw.Ports[at.Port].Screen.Port != 0:
-			ingress.Screened = append(ingress.Screened, ScreenedLine{at, t})
-		}
-	}
-	slices.SortFunc(ingress.Screened, func(a, b ScreenedLine) int { return cmp.Compare(a.Ticket.lineMark(), b.Ticket.lineMark()) })
-	return ingress, waypoint
-}
-
-// LineFlows returns what a filter's bridge with the operator's flows needs for some lines. They must be written in one bundle.
-func LineFlows(operators []openflow.Flow, lines Lines) (flows []openflow.Flow) {
-	if len(operators) == 0 {
-		return nil
-	}
-	if lines.Waypoint {
-		const kind = waypointZones | screenZones
-		flows = gates(waypointZones|ofLine.Mask(), kind|ofLine.Mask(), operators)
-	}
-	atPort := map[string][]openflow.Flow{}
-	for _, l := range lines.Screened {
-		if _, known := atPort[l.Port]; !known {
-			atPort[l.Port] = forSource(operators, SourceAtFilter(l.Port))
-		}
-		flows = append(flows, l.flows(atPort[l.Port])...)
-	}
-	return flows
 }
 
 // forSource returns the flows that a frame from an address may match.

@@ -156,7 +156,7 @@ func TestAPacketGoesToItsNarrowestClaimOrNowhere(t *testing.T) {
 
 func TestARepairReplacesOneFlow(t *testing.T) {
 	forRandomStates(t, func(d *dice, sw Switch, _ Program) error {
-		sw.TagsAside = false
+		sw.Kernel = false
 		c := must.Get(NewCompiler(sw))
 		for _, r := range sw.Table.Rules {
 			before, err := c.RuleFlows(&r)

@@ -115,7 +115,7 @@ func (d *dice) state() Switch {
 	}
 	sw.Table.Members = some(d, 2, func() segment.Members { return segment.Members{Adjacency: d.adjacency(), Ports: some(d, 3, linkName)} })
 	sw.Tickets, _ = sw.Tickets.For(sw.Table.Rules)
-	sw.Mixed, sw.TellsTags, sw.Tickets.Secret = MixedPorts(sw.Table.Rules, sw.Ports), d.IntN(4) > 0, d.Uint64()
-	sw.TagsAside = d.IntN(2) == 0
+	sw.Mixed, sw.TwoTags, sw.Tickets.Secret = MixedPorts(sw.Table.Rules, sw.Ports), d.IntN(4) == 0, d.Uint64()
+	sw.Kernel = d.IntN(2) == 0
 	return sw
 }

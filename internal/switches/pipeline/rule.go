@@ -44,7 +44,7 @@ func (c *chain) visit(s stop) {
 }
 
 // RuleFlows returns a rule's flows, or why it can have none. Only the last depends on the rule's Send or Deliver, so a repair replaces that one.
-// With [Switch.TagsAside] a line has three such flows, which must be replaced together.
+// On the kernel's datapath a line has three such flows, which must be replaced together.
 func (c *Compiler) RuleFlows(r *segment.Rule) ([]openflow.Flow, error) {
 	var ch chain
 	if err := r.Check(); err != nil {
@@ -225,7 +225,7 @@ func (c *Compiler) send(ch *chain, r *segment.Rule) error {
 	}
 	if r.Payload.Prefix.IsValid() {
 		ch.do(openflow.Decap(openflow.NextHeader))
-	} else if c.sw.TagsAside {
+	} else if c.sw.addsSpareTags() {
 		c.sendAside(ch, r)
 	}
 	ch.do(append(pushLeg(r.Send), nextHop()...)...)

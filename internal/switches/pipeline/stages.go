@@ -22,7 +22,7 @@ const (
 	Fresh
 	Legible
 	Judged
-	First
+	Protocol
 	Fit
 	Reread
 	Dot1Q
@@ -39,7 +39,7 @@ var Stages = [...]struct{ Name, Job string }{
 	Start:    {"Start", "Does what a service's ingress rule says, or a line's rule at the end of a leg."},
 	Arrive:   {"Arrive", "Takes a packet at the end of its leg, if it bears the leg's tag, and does what the rule there says. Hands a probe to the agent."},
 	Inspect:  {"Inspect", "Hands a packet to a filter, unless it is a fragment that the filter could not judge."},
-	Visible:  {"Visible", "Does the same for a packet that has to show a port or a protocol."},
+	Visible:  {"Visible", "Does the same for a first fragment that has to show a port."},
 	Untagged: {"Untagged", "Delivers a line's frame to an untagged circuit, unless it has a tag."},
 	Read:     {"Read", "Reads four more bits of the path, or removes a header that is used up."},
 	Choose:   {"Choose", "Picks a live link of the adjacency that has been read."},
@@ -48,7 +48,7 @@ var Stages = [...]struct{ Name, Job string }{
 	Fresh:    {"Fresh", "Passes an IP packet on to Start, unless a service has delivered it and a LAN has flooded it back."},
 	Legible:  {"Legible", "Passes an IP packet from Claim to Fresh, unless it shows no protocol. The bridge may then have misread its destination too."},
 	Judged:   {"Judged", "Passes what a filter gave back on to Claim, unless it is a first fragment whose ports the filter did not see."},
-	First:    {"First", "Hands a datagram's first fragment to a filter, unless it lacks the headers that the filter needs."},
+	Protocol: {"Protocol", "Hands a whole datagram or a first fragment to a filter, unless it lacks the headers that the filter needs."},
 	Fit:      {"Fit", "Sends a frame, unless it is too large for its port. In user space such a frame would cost others theirs."},
 	Reread:   {"Reread", "Has a frame's headers read anew, for a waypoint once its circuit's tag is off, or for Dot1Q."},
 	Dot1Q:    {"Dot1Q", "Takes a tagged frame from a port that also has untagged traffic, unless its tag is one of 802.1ad."},
@@ -83,7 +83,7 @@ var (
 	failed = openflow.Register(4).Low(16)
 	// lookingAhead is set while the hop after the failed one is read.
 	lookingAhead = openflow.Register(5).Low(1)
-	// takesFragments is [Filter.Fragments], and shown is the port or protocol that [Visible] or [Legible] looks at.
+	// takesFragments is [Filter.Fragments], and shown is the port or protocol that [Visible], [Protocol] or [Legible] looks at.
 	takesFragments = openflow.Register(6).Low(1)
 	shown          = openflow.Register(7).Low(16)
 	// These name the leg by which a line's frame has arrived.

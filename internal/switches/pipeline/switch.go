@@ -28,12 +28,15 @@ type Switch struct {
 	Tickets Tickets
 	// Mixed is what [MixedPorts] last returned for them.
 	Mixed map[string]bool
-	// TellsTags says that the bridge can tell a tag of 802.1Q from one of 802.1ad. It cannot if it reads two tags of a frame, nor on
-	// the kernel's datapath, whose cache takes one type of inner tag for the other.
-	TellsTags bool
-	// TagsAside is for the kernel's datapath, if the bridge reads one tag of a frame. Without it a leg there takes no tagged frame.
-	TagsAside bool
+	// Kernel says that the datapath is the kernel's, and TwoTags that the bridge reads two tags of a frame.
+	Kernel, TwoTags bool
 }
+
+// tellsTags says that the bridge can tell a tag of 802.1Q from one of 802.1ad. The kernel's cache takes one type of inner tag for the other.
+func (sw *Switch) tellsTags() bool { return !sw.Kernel && !sw.TwoTags }
+
+// addsSpareTags says that a line's tagged frames need [Spare], and that it would not push a tag of theirs out.
+func (sw *Switch) addsSpareTags() bool { return sw.Kernel && !sw.TwoTags }
 
 // Link is a port that leads to another of Cairn's switches.
 type Link struct {

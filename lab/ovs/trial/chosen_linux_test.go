@@ -20,6 +20,7 @@ func TestNothingGoesByBytesThatACustomerChooses(t *testing.T) {
 		{"a line at the ingress filter", givesALineItsPortsVerdict},
 		{"tags and labels at the waypoint", dropsWhatTheFilterCannotRead},
 		{"a bridge that learns and snoops", keepsTenantsApartAtALearningBridge},
+		{"packets whose IP length is wrong", cachesNoVerdictOnAMisreadPacket},
 		{"tags of 802.1ad and of priority", tellsKindsOfTagsApart},
 	})
 }
@@ -203,6 +204,61 @@ func dropsOnlyWhatIsTooLarge(n *network) {
 			if got := n.arrived(journeys...); got != len(probes)/2 {
 				n.Fatalf("among frames of %d bytes, %d of %d small ones arrived", len(oversize), got, len(probes)/2)
 			}
+		}
+	}
+}
+
+// misstated returns the packet's frame with another length in its IP header, as a size of its payload.
+func misstated(p outside.Packet, payload uint16) frame {
+	f := p.Frame()
+	if p.To.Is6() {
+		be.PutUint16(f[18:], payload)
+	} else {
+		be.PutUint16(f[16:], 20+payload)
+	}
+	return f
+}
+
+// cachesNoVerdictOnAMisreadPacket has a sound packet go first, so that the cache takes the other as far as the filter.
+func cachesNoVerdictOnAMisreadPacket(n *network) {
+	const icmp, icmpv6, echo, echoV6, unreachable = 1, 58, 8 << 8, 128 << 8, 3 << 8
+	local := service{number: 7, from: end{"fw.red", 1}, to: end{"fw.red", 2}, way: "fw*"}
+	other := service{number: 8, from: end{"fw.red", 3}, to: end{"fw.red", 4}, way: "fw*"}
+	n.add(local, other)
+	n.apply()
+	var rules []string
+	for _, barred := range []string{"udp,tp_dst=161", "tcp,tp_dst=161", "udp6,tp_dst=161", "tcp6,tp_dst=161", "icmp,icmp_type=8", "icmp6,icmp_type=128"} {
+		rules = append(rules, "priority=9,"+barred+",actions=drop")
+	}
+	inFirst := append([]string{pass}, rules...)
+	inSecond := []string{"ip,actions=ct(" + inZone + ",table=1)", "ipv6,actions=ct(" + inZone + ",table=1)"}
+	for _, rule := range inFirst {
+		inSecond = append(inSecond, "table=1,"+rule)
+	}
+	var first, barred, open []probe
+	var malformed [2][]probe
+	for _, address := range []string{"10.2.0.2", "fd02::2"} {
+		for _, protocol := range []uint8{outside.UDP, outside.TCP, icmp} {
+			sound, bad := outside.To(address, 200), outside.To(address, 161)
+			if sound.Protocol, bad.Protocol = protocol, protocol; protocol == icmp {
+				sound.FromPort, bad.FromPort = unreachable, echo
+				if bad.To.Is6() {
+					sound.Protocol, bad.Protocol, bad.FromPort = icmpv6, icmpv6, echoV6
+				}
+			}
+			first, open = append(first, local.carries(sound.Frame())), append(open, other.carries(sound.Frame()))
+			barred = append(barred, local.drops(bad.Frame()), other.drops(bad.Frame()))
+			malformed[0], malformed[1] = append(malformed[0], local.drops(misstated(bad, 3))), append(malformed[1], local.drops(misstated(bad, 1000)))
+		}
+	}
+	for _, filter := range [][]string{inFirst, inSecond} {
+		for _, attack := range malformed {
+			n.operate("fw", "filter", filter...)
+			n.expect(first...)
+			// No host takes these, so it is of no account whether they come out.
+			n.reach(attack...)
+			n.takeStrays()
+			n.expect(slices.Concat(barred, open)...)
 		}
 	}
 }

@@ -328,9 +328,8 @@ func (s *node) compile() (p pipeline.Program, err error) {
 			return p, err
 		}
 	}
-	s.TagsAside = !testbed.InUserSpace()
 	s.Tickets.Secret = 0x5ec2e75ec2e7
-	s.Mixed, s.TellsTags = pipeline.MixedPorts(s.Table.Rules, s.Ports), testbed.InUserSpace()
+	s.Mixed, s.Kernel = pipeline.MixedPorts(s.Table.Rules, s.Ports), !testbed.InUserSpace()
 	return pipeline.Compile(s.Switch)
 }
 
@@ -393,12 +392,12 @@ func (n *network) apply() {
 		if err != nil {
 			return err
 		}
-		return cmp.Or(s.serveLines(n.Context()), s.install(n.Context(), p))
+		return cmp.Or(s.serveFilters(n.Context()), s.install(n.Context(), p))
 	})
 }
 
-// serveLines gives the filters' bridge the flows that the lines need, as an agent would.
-func (s *node) serveLines(ctx context.Context) error {
+// serveFilters gives the filters' bridge the flows that follow from the operator's, as an agent would.
+func (s *node) serveFilters(ctx context.Context) error {
 	const allTables = 0xff
 	c, err := pipeline.NewCompiler(s.Switch)
 	if err != nil {
@@ -407,19 +406,28 @@ func (s *node) serveLines(ctx context.Context) error {
 	flows, err := s.filters.List(allTables, nil)
 	var changes []openflow.Change
 	for _, f := range flows {
-		if pipeline.IsLineFlow(f) {
+		if pipeline.IsDerivedFlow(f) {
 			changes = append(changes, openflow.Change{Flow: f, Remove: true})
 		}
 	}
 	flows = slices.DeleteFunc(flows, pipeline.IsFilterFlow)
-	ingress, waypoint := c.Lines()
-	for _, f := range slices.Concat(pipeline.LineFlows(flows, ingress), pipeline.LineFlows(flows, waypoint)) {
+	ingress, waypoint := c.Needs()
+	for _, f := range slices.Concat(ingress.Flows(flows), waypoint.Flows(flows)) {
 		changes = append(changes, openflow.Change{Flow: f})
 	}
 	if err != nil || len(changes) == 0 {
 		return err
 	}
-	return cmp.Or(s.filters.Apply(changes), s.sweep(ctx))
+	if err := s.filters.Apply(changes); err != nil {
+		return err
+	}
+	listed, err := s.filters.List(allTables, nil)
+	for _, c := range changes {
+		if !c.Remove && (!slices.ContainsFunc(listed, c.Equal) || !pipeline.IsDerivedFlow(c.Flow)) {
+			return fmt.Errorf("%s's filter lists %v in another form: %w", s.name, c.Flow, err)
+		}
+	}
+	return s.sweep(ctx)
 }
 
 // operate replaces the flows of one of the operator's bridges.
@@ -435,7 +443,7 @@ func (n *network) operate(name, bridge string, flows ...string) {
 		for _, f := range pipeline.FilterFlows {
 			own = append(own, openflow.Change{Flow: f})
 		}
-		n.check(cmp.Or(s.filters.Apply(own), s.serveLines(n.Context())))
+		n.check(cmp.Or(s.filters.Apply(own), s.serveFilters(n.Context())))
 	}
 	n.check(s.sweep(n.Context()))
 }
