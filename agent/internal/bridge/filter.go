@@ -3,6 +3,7 @@ package bridge
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -38,7 +39,7 @@ type filterWatch struct {
 	served struct {
 		needs   pipeline.Needs
 		changes uint64
-		refused bool
+		refused map[pipeline.Bundle]bool
 	}
 }
 
@@ -102,11 +103,11 @@ func (w *filterWatch) tally() (changes uint64, derived int) {
 	return w.changes, len(w.derived)
 }
 
-// serve gives the bridge just the flows that follow from the operator's. If it refuses those it gets none for lines, which then pass nothing.
+// serve gives the bridge just the flows that follow from the operator's. A line whose flows it refuses gets none, and so passes nothing.
 func (w *filterWatch) serve(needs pipeline.Needs) (refusal error) {
 	changes, derived := w.tally()
-	if derived == 0 && needs.Equal(pipeline.Needs{}) || changes == w.served.changes && needs.Equal(w.served.needs) && !w.served.refused {
-		w.served.refused = false
+	if derived == 0 && needs.Equal(pipeline.Needs{}) || changes == w.served.changes && needs.Equal(w.served.needs) && len(w.served.refused) == 0 {
+		w.served.refused = nil
 		return nil
 	}
 	flows := w.monitor.Flows()
@@ -123,18 +124,35 @@ func (w *filterWatch) serve(needs pipeline.Needs) (refusal error) {
 		}
 		return pipeline.IsFilterFlow(f)
 	})
-	for _, attempt := range []pipeline.Needs{needs, {Guards: needs.Guards}, {}} {
-		err := w.replace(held, attempt.Flows(operators))
-		if refusal = cmp.Or(refusal, err); err == nil {
-			break
-		}
+	w.served.needs, w.served.changes, w.served.refused = needs, changes, map[pipeline.Bundle]bool{}
+	due := differences(held, needs.Flows(operators))
+	if len(due) == 0 {
+		return nil
 	}
-	w.served.needs, w.served.changes, w.served.refused = needs, changes, refusal != nil
-	return refusal
+	if refusal = w.conn.Apply(due); refusal != nil {
+		refusal = cmp.Or(w.applyApart(due, held), refusal)
+	}
+	return cmp.Or(refusal, w.monitor.Sync())
 }
 
-// replace writes one bundle, and returns once the monitor has heard of it.
-func (w *filterWatch) replace(held map[string]openflow.Flow, wanted []openflow.Flow) error {
+// applyApart follows a refusal. It writes each bundle by itself, and removes what is held of those that are refused again.
+func (w *filterWatch) applyApart(due []openflow.Change, held map[string]openflow.Flow) error {
+	bundles := map[pipeline.Bundle][]openflow.Change{}
+	for _, c := range due {
+		b := pipeline.BundleOf(c.Flow)
+		bundles[b] = append(bundles[b], c)
+	}
+	for _, b := range slices.Sorted(maps.Keys(bundles)) {
+		if w.conn.Apply(bundles[b]) != nil {
+			w.served.refused[b] = true
+		}
+	}
+	maps.DeleteFunc(held, func(_ string, f openflow.Flow) bool { return !w.served.refused[pipeline.BundleOf(f)] })
+	return w.conn.Apply(differences(held, nil))
+}
+
+// differences returns what makes some flows, which are by key, into others.
+func differences(held map[string]openflow.Flow, wanted []openflow.Flow) (changes []openflow.Change) {
 	due := map[string]openflow.Flow{}
 	for _, f := range wanted {
 		// Two of the operator's flows may have copies with one key. The one that is there stays.
@@ -143,21 +161,17 @@ func (w *filterWatch) replace(held map[string]openflow.Flow, wanted []openflow.F
 			due[key] = f
 		}
 	}
-	var changes []openflow.Change
-	for key, f := range due {
-		if !f.Equal(held[key]) {
-			changes = append(changes, openflow.Change{Flow: f})
-		}
-	}
 	for key, f := range held {
 		if _, stays := due[key]; !stays {
 			changes = append(changes, openflow.Change{Flow: f, Remove: true})
 		}
 	}
-	if len(changes) == 0 {
-		return nil
+	for key, f := range due {
+		if !f.Equal(held[key]) {
+			changes = append(changes, openflow.Change{Flow: f})
+		}
 	}
-	return cmp.Or(w.conn.Apply(changes), w.monitor.Sync())
+	return changes
 }
 
 func (w *filterWatch) close() {
@@ -197,16 +211,23 @@ func (fs filters) state(ctx context.Context, c *Config, bridge string, changed f
 	return s
 }
 
-// serve follows state, and reports false if the bridge refuses the flows that it needs.
-func (fs filters) serve(c *Config, bridge string, needs pipeline.Needs) bool {
+// serve follows state, and returns the ports of the lines whose flows the bridge refuses.
+func (fs filters) serve(c *Config, bridge string, needs pipeline.Needs) (shut map[string]bool) {
 	w := fs[bridge]
 	if w == nil || c.ReportOnly {
-		return true
+		return nil
 	}
 	if err := w.serve(needs); err != nil {
 		w.complaints.Do(func() {
-			c.Log.Error("a filter refuses flows that Cairn derives from its rules, so its Ethernet lines are dropped; raise its limit on flows", "bridge", bridge, "error", err)
+			c.Log.Error("a filter refuses flows that Cairn derives from its rules, so some Ethernet lines are dropped; "+
+				"it needs room for them, and rules that OpenFlow 1.4 allows", "bridge", bridge, "error", err)
 		})
 	}
-	return !w.served.refused
+	shut = map[string]bool{}
+	for _, l := range needs.Screened {
+		if w.served.refused[l.Bundle()] {
+			shut[l.Port] = true
+		}
+	}
+	return shut
 }

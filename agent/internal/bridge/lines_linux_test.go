@@ -84,6 +84,32 @@ func TestALineGetsItsPortsVerdictWhateverItsSourceAndTags(t *testing.T) {
 	}
 }
 
+func TestARuleForUntaggedFramesIsCopiedAndCountsALinesDrops(t *testing.T) {
+	s := newScreenedLine(t)
+	must.Pass(t, s.bridge.Reload(t.Context(), "cairn-ingress", "cookie=7,"+bar(), "priority=1,dl_src="+sourceOf(sender)+",dl_vlan=0xffff,actions=in_port"))
+	s.await()
+	// Only a flow that counts packets puts off its idle timeout.
+	s.until(func() bool {
+		s.size = 0
+		s.send("06:00:00:00:00:09", barredTag)
+		return !strings.Contains(must.Get(s.bridge.Flows(t.Context(), "dump-flows cairn-ingress cookie=7/-1")), "n_packets=0,")
+	})
+}
+
+func TestARuleThatCannotBeCopiedShutsOnlyItsOwnPortsLines(t *testing.T) {
+	s := newScreenedLine(t)
+	s.adopt("other", layout.Use{Role: layout.Tenant, Filtered: true})
+	circuit := segment.Circuit{Port: "other", VLAN: 7}
+	s.decide(segment.Rule{Service: 2, Ingress: &circuit, Screen: &segment.Inspection{Tenant: [16]byte{1}}, Deliver: &segment.Delivery{Circuit: circuit}})
+	// Only OpenFlow 1.0 allows this action in a flow that asks for no IP.
+	must.Pass(t, s.bridge.Exec(t.Context(), "ovs-ofctl -O OpenFlow10 add-flow cairn-ingress dl_src=%s,actions=dec_ttl,in_port", sourceOf("other")))
+	must.Pass(t, s.bridge.Exec(t.Context(), "ovs-ofctl add-flow cairn-ingress dl_src=%s,actions=in_port", sourceOf(sender)))
+	s.until(func() bool {
+		return s.reports(segment.Condition{Kind: segment.FilterLost, Port: "other"}) && !s.reports(segment.Condition{Kind: segment.FilterLost, Port: sender})
+	})
+	s.await()
+}
+
 func TestALineWhoseFilterHasNoRoomForItsFlowsIsShutAndReported(t *testing.T) {
 	s, lost := newScreenedLine(t), segment.Condition{Kind: segment.FilterLost, Port: sender}
 	must.Pass(t, s.bridge.Change(t.Context(), "--id=@t create Flow_Table flow_limit=1 overflow_policy=refuse -- set Bridge cairn-ingress flow_tables:1=@t"))

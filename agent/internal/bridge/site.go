@@ -15,8 +15,8 @@ import (
 type site struct {
 	sight
 	ingress, waypoint filterState
-	// linesShut says that the ingress filter refuses the flows that its lines need.
-	linesShut bool
+	// linesShut has the ports with a line whose flows the ingress filter refuses.
+	linesShut map[string]bool
 }
 
 // filter keeps the number of a filter that is lost. With none, the pipeline would take the port to have no filter.
@@ -133,7 +133,7 @@ func (s *site) fault(n need, sw *pipeline.Switch) segment.Condition {
 		return segment.Condition{Kind: segment.PortMissing, Port: n.port}
 	case n.kind == needsPort && n.port != "" && !s.present[n.port]:
 		return segment.Condition{Kind: segment.PortDark, Port: n.port}
-	case n.kind == needsScreen && lost(port.Screen, s.ingress), n.kind == needsLineFlows && port.Screen.Port != 0 && s.linesShut:
+	case n.kind == needsScreen && lost(port.Screen, s.ingress), n.kind == needsLineFlows && s.linesShut[n.port]:
 		return segment.Condition{Kind: segment.FilterLost, Port: cmp.Or(n.port, foreign.HandOver)}
 	case n.kind == needsWaypoint && lost(sw.Waypoint.Filter, s.waypoint):
 		return segment.Condition{Kind: segment.FilterLost}

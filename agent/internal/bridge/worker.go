@@ -67,7 +67,7 @@ func (w *worker) pass(ctx context.Context, s *session, first bool) (contested bo
 	if err := w.prepare(s, news, &here, first); err != nil {
 		return false, err
 	}
-	here.linesShut = !s.filters.serve(&w.Config, layout.IngressBridge, w.program.ingressNeeds)
+	here.linesShut = s.filters.serve(&w.Config, layout.IngressBridge, w.program.ingressNeeds)
 	s.filters.serve(&w.Config, layout.WaypointBridge, w.program.waypointNeeds)
 	result, err := s.reconciler.Pass()
 	if err != nil {

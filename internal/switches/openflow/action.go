@@ -84,6 +84,11 @@ func Resubmit(table uint8) Action {
 	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionResubmit), uint16(samePort), table))}
 }
 
+// Clone does some actions to a copy of the packet. It is an extension of Open vSwitch.
+func Clone(do ...Action) Action {
+	return Action{item(actionExperimenter, appendActions(pack(uint32(nicira), uint16(actionClone), [6]byte{}), do))}
+}
+
 // Note keeps some bytes with a flow, and does nothing. It is an extension of Open vSwitch.
 func Note(text []byte) Action {
 	return Action{item(actionExperimenter, append(pack(uint32(nicira), uint16(actionNote), uint16(len(text))), text...))}

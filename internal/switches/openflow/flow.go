@@ -61,7 +61,7 @@ func (c Change) encode() []byte {
 	flagsAndImportance := [2]uint16{0, math.MaxUint16}
 	timeouts := [2]uint16{0, c.HardTimeout}
 	head := pack(c.Cookie, cookieMask, c.Table, command, timeouts, c.Priority, [3]uint32{none, none, none}, flagsAndImportance)
-	return slices.Concat(head, c.Match.encode(), instructions)
+	return slices.Concat(head, namingTagOnce(c.Match).encode(), instructions)
 }
 
 func (f Flow) instructions() (b []byte) {

@@ -29,6 +29,12 @@ func InNoVLAN() Field { return Masked(vlanVID, 2, 0, tagPresent-1) }
 // PriorityTagged is the condition that it have the latter.
 func PriorityTagged() Field { return Exactly(vlanVID, uint16(tagPresent)) }
 
+// NamesVLAN reports whether a match has a condition on a frame's tag or its number.
+func (m Match) NamesVLAN() bool {
+	_, has := m.Find(vlanVID)
+	return has
+}
+
 // Admits reports whether a match lets by some frame with that tag, or with 0, in no VLAN.
 func (m Match) Admits(vlan uint16) bool {
 	value, mask := m.Bits(vlanVID)

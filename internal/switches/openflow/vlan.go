@@ -37,6 +37,15 @@ func (p tagPriority) narrow(m Match) Match {
 	return append(m.Without(vlanVID), Field{ID: vlanTCI, Masked: true, Data: pack(value, mask)})
 }
 
+// namingTagOnce returns a match that [tagPriority.restore] has made, in the form in which a switch takes it.
+func namingTagOnce(m Match) Match {
+	value, mask := m.Bits(vlanTCI)
+	if _, numbered := m.Find(vlanVID); mask == 0 || !numbered {
+		return m
+	}
+	return tagPriority{uint16(value >> priorityShift), uint16(mask >> priorityShift)}.narrow(m.Without(vlanTCI))
+}
+
 // stemOf returns a flow less its condition on a tag's priority. Only flows of one stem are ever described alike.
 // Of those, the plain flow has no such condition and bears the stem's key, and the others are its variants.
 func stemOf(f Flow) Flow {

@@ -71,8 +71,8 @@ func bareFlows() []openflow.Flow {
 		Bare.permit(match{progress.Is(0), openflow.InVLAN(0)}, Mask.next()),
 		Bare.permit(match{progress.Is(0), openflow.PriorityTagged()}, openflow.PopVLAN(), openflow.EthTypeBits.MoveTo(ethType), progress.Load(1), Bare.next()),
 	}
-	for s := range (span{}).less([]span{spanOf(0, vlanBits)}) {
-		flows = append(flows, Bare.permit(match{progress.Is(0), openflow.TaggedWithin(uint16(s.value(vlanBits)), s.length)}, Mask.next()))
+	for _, tag := range namedVLANs() {
+		flows = append(flows, Bare.permit(match{progress.Is(0), tag}, Mask.next()))
 	}
 	for _, other := range allBut(ethType, dot1Q, dot1AD) {
 		flows = append(flows, Bare.permit(match{progress.Is(1), other, openflow.InVLAN(0)}, progress.Load(0), Mask.next()))

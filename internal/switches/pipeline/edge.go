@@ -15,6 +15,14 @@ const (
 
 var anyTag = openflow.TaggedWithin(0, 0)
 
+// namedVLANs returns disjoint conditions, one of which any tag meets but one of VLAN 0.
+func namedVLANs() (conditions []openflow.Field) {
+	for s := range (span{}).less([]span{spanOf(0, vlanBits)}) {
+		conditions = append(conditions, openflow.TaggedWithin(uint16(s.value(vlanBits)), s.length))
+	}
+	return conditions
+}
+
 // MixedPorts returns the names of the ports that have both untagged traffic and VLANs. A switch of 802.1Q before such a port takes a
 // frame with a tag of 802.1ad for an untagged one, and Open vSwitch takes it for one of that VLAN's.
 func MixedPorts(rules []segment.Rule, ports map[string]Port) map[string]bool {
@@ -58,18 +66,17 @@ func (p Port) admitFlows(mixed bool, conditions ...openflow.Field) (flows []open
 	if !slices.Contains(p.Shared, segment.Untagged) {
 		flows = append(flows, Admit.permit(here.With(openflow.InVLAN(0)), toClaim))
 	} else if p.Twin != 0 {
-		flows = append(flows, Admit.permit(here.With(openflow.InVLAN(0)), leave(p.Twin)...), Admit.permit(match{from(p.Twin), openflow.InVLAN(0)}, leave(p.Number)...))
+		flows = append(flows, Admit.permit(here.With(openflow.InVLAN(0)), leave(p.Twin)...), Admit.permit(match{from(p.Twin), openflow.InVLAN(0)}, p.MTU.leave(p.Number, false)...))
 	}
 	stage, tagged := Admit, here
-	var beforeClaim, beforeTwin actions
+	var beforeTwin actions
 	if mixed {
 		// No match shows a tag's type. But the bridge reads only one tag, so behind a spare one it is the frame's type.
 		flows = append(flows, Admit.permit(here.With(anyTag),
 			openflow.TagBits.MoveTo(shown), openflow.PushTag(), shown.MoveTo(openflow.TagBits),
 			openflow.EthTypeBits.MoveTo(ethType), progress.Load(forDot1Q), Reread.next()))
 		stage, tagged = Dot1Q, match{from(p.Number), ofType(dot1Q)}
-		beforeClaim = append(actions{openflow.PopVLAN()}, openflow.Reparse()...)
-		beforeTwin = append(slices.Clip(beforeClaim), openflow.EthTypeBits.MoveTo(ethType))
+		beforeTwin = slices.Concat(actions{openflow.PopVLAN()}, openflow.Reparse(), actions{openflow.EthTypeBits.MoveTo(ethType)})
 	}
 	var tags []span
 	for _, vlan := range slices.Compact(slices.Sorted(slices.Values(p.Shared))) {
@@ -78,23 +85,30 @@ func (p Port) admitFlows(mixed bool, conditions ...openflow.Field) (flows []open
 		}
 		tags = append(tags, spanOf(uint64(vlan), vlanBits))
 		if in := openflow.InVLAN(uint16(vlan)); p.Twin != 0 {
-			flows = append(flows, stage.permit(tagged.With(in), slices.Concat(beforeTwin, leave(p.Twin))...), Admit.permit(match{from(p.Twin), in}, leave(p.Number)...))
+			flows = append(flows, stage.permit(tagged.With(in), slices.Concat(beforeTwin, leave(p.Twin))...), Admit.permit(match{from(p.Twin), in}, p.MTU.leave(p.Number, true)...))
 		}
 	}
 	for s := range (span{}).less(tags) {
-		flows = append(flows, stage.permit(tagged.With(openflow.TaggedWithin(uint16(s.value(vlanBits)), s.length)), slices.Concat(beforeClaim, actions{toClaim})...))
+		in := tagged.With(openflow.TaggedWithin(uint16(s.value(vlanBits)), s.length))
+		if !mixed {
+			flows = append(flows, Admit.permit(in, toClaim))
+			continue
+		}
+		// A packet has only so many passes, and its first hash is one.
+		flows = append(flows, Dot1Q.permit(in.With(progress.Is(forDot1Q)), openflow.PopVLAN(), toClaim),
+			Dot1Q.permit(in.With(progress.Is(hashed)), slices.Concat(actions{openflow.PopVLAN()}, openflow.Reparse(), actions{toClaim})...))
 	}
 	return flows
 }
 
-// These are the values of progress in [Reread].
-const forWaypoint, forDot1Q = 0, 1
+// These are the values of progress in [Reread] and [Dot1Q]. The last is for a frame that has taken rereadGroup.
+const forWaypoint, forDot1Q, hashed = 0, 1, 2
 
 // rereadGroup stands in for [openflow.Reparse] where a frame has labels. The datapath reads a frame anew after its first hash.
 const rereadGroup = hashGroup + 1
 
 func rereading() openflow.Group {
-	return openflow.Select(rereadGroup, openflow.Bucket{Actions: actions{Dot1Q.next()}})
+	return openflow.Select(rereadGroup, openflow.Bucket{Actions: actions{progress.Load(hashed), Dot1Q.next()}})
 }
 
 func rereadFlows() (flows []openflow.Flow) {

@@ -29,6 +29,9 @@ var (
 
 const notAPorts = 3
 
+// lineTicket has the bits of a mark that say which line it is.
+var lineTicket = (ZoneBits.Mask() | stepInMark.Mask()) &^ (keptSource.Mask() | waiting.Mask() | wrapped.Mask())
+
 // wrappers are the Ethernet types behind which a frame or an IP packet may lie unread: TRILL, bridged Ethernet, a further tag,
 // MPLS, PPPoE, PBB, HSR and NSH.
 var wrappers = []uint64{0x22f3, 0x6558, dot1Q, mpls, multicastMPLS, 0x8864, dot1AD, 0x88e7, 0x892f, 0x894f, 0x9100, 0x9200}
@@ -61,7 +64,7 @@ func forSource(flows []openflow.Flow, address [6]byte) (some []openflow.Flow) {
 
 // flows takes the operator's that its port's address may match.
 func (l ScreenedLine) flows(ofPort []openflow.Flow) (flows []openflow.Flow) {
-	mark, ticket := l.Ticket.lineMark(), (ZoneBits.Mask()|stepInMark.Mask())&^(keptSource.Mask()|waiting.Mask()|wrapped.Mask())
+	mark, ticket := l.Ticket.lineMark(), lineTicket
 	var own []openflow.Flow
 	for _, f := range ofPort {
 		value, mask := f.Match.Bits(openflow.Mark)
@@ -72,21 +75,35 @@ func (l ScreenedLine) flows(ofPort []openflow.Flow) (flows []openflow.Flow) {
 		own = append(own, f)
 		if _, bySource := f.Match.Find(openflow.EthSrc); bySource {
 			f.Cookie, f.Match = cookie, f.Match.Without(openflow.EthSrc, openflow.Mark).With(openflow.Masked(openflow.Mark, 4, value|mark, mask|ticket))
+			if drops(f) {
+				// The operator's own flow gets a copy of the frame, or its idle timeout would pass under a line's traffic. With no step that is never taken back.
+				f.Actions = actions{openflow.Clone(openflow.SetField(openflow.Exactly(openflow.EthSrc, SourceAtFilter(l.Port))), stepInMark.Load(0), openflow.Resubmit(f.Table))}
+			}
 			flows = append(flows, f)
 		}
 	}
-	return slices.Concat(flows, []openflow.Flow{gate(mark, ticket, 0)}, gates(mark, ticket, own))
+	return slices.Concat(flows, []openflow.Flow{gate(mark, ticket, 0)}, gates(mark, ticket, own, !isTag(l.VLAN)))
 }
 
-// gates returns those for the wrapped frames with some mark, which some flows judge.
-func gates(mark, mask uint64, judges []openflow.Flow) (flows []openflow.Flow) {
+func drops(f openflow.Flow) bool { return len(f.Actions)+len(f.Others) == 0 && f.Goto == 0 }
+
+// gates returns those for the wrapped frames with some mark, which some flows judge. OwnTag says that the tag which they see is the customer's.
+func gates(mark, mask uint64, judges []openflow.Flow, ownTag bool) (flows []openflow.Flow) {
 	passed := map[uint64]bool{}
 	for _, f := range judges {
 		if kind, names := f.Match.Number(openflow.EthType); names {
-			passed[kind] = passed[kind] || len(f.Actions)+len(f.Others) > 0 || f.Goto != 0
+			passed[kind] = passed[kind] || !drops(f)
 		}
 	}
-	if len(passed) == 0 {
+	switch {
+	case len(passed) > 0:
+	case ownTag && slices.ContainsFunc(judges, func(f openflow.Flow) bool { return f.Match.NamesVLAN() }):
+		// A host looks past a tag of VLAN 0, to the one that those flows would have judged.
+		for _, tag := range append(namedVLANs(), openflow.InVLAN(0)) {
+			flows = append(flows, gate(mark, mask, 1, tag))
+		}
+		return flows
+	default:
 		return []openflow.Flow{gate(mark, mask, 1)}
 	}
 	for _, kind := range wrappers {

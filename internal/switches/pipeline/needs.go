@@ -37,7 +37,7 @@ func (c *Compiler) Needs() (ingress, waypoint Needs) {
 	return ingress, waypoint
 }
 
-// Flows returns those for a bridge with the operator's. They must be written in one bundle.
+// Flows returns those for a bridge with the operator's. Those of one [Bundle] must be written together.
 func (n Needs) Flows(operators []openflow.Flow) (flows []openflow.Flow) {
 	if len(operators) == 0 {
 		return nil
@@ -47,7 +47,7 @@ func (n Needs) Flows(operators []openflow.Flow) (flows []openflow.Flow) {
 	}
 	if n.WaypointLines {
 		const kind = waypointZones | screenZones
-		flows = append(flows, gates(waypointZones|ofLine.Mask(), kind|ofLine.Mask(), operators)...)
+		flows = append(flows, gates(waypointZones|ofLine.Mask(), kind|ofLine.Mask(), operators, true)...)
 	}
 	atPort := map[string][]openflow.Flow{}
 	for _, l := range n.Screened {
@@ -61,3 +61,15 @@ func (n Needs) Flows(operators []openflow.Flow) (flows []openflow.Flow) {
 
 // IsDerivedFlow reports whether a flow is of a kind that [Needs.Flows] returns.
 func IsDerivedFlow(f openflow.Flow) bool { return f.Cookie == cookie && (isForLines(f) || isGuard(f)) }
+
+// Bundle names derived flows that stand or fall together: a screened line's, the waypoint's gates, or the guards.
+type Bundle uint64
+
+// BundleOf returns a derived flow's.
+func BundleOf(f openflow.Flow) Bundle {
+	value, _ := f.Match.Bits(openflow.Mark)
+	return Bundle(value & lineTicket)
+}
+
+// Bundle returns that of the line's flows.
+func (l ScreenedLine) Bundle() Bundle { return Bundle(l.Ticket.lineMark()) }

@@ -53,7 +53,10 @@ func (l Link) flows() []openflow.Flow {
 	admit := Admit.permit(match{from(l.Number)}, sortFor(noTwin)...)
 	var flows []openflow.Flow
 	if l.Twin != 0 {
-		admit.Actions, flows = sortFor(l.Twin), append(flows, Admit.permit(match{from(l.Twin)}, sortFor(l.Number)...))
+		admit.Actions, flows = sortFor(l.Twin), []openflow.Flow{
+			Admit.permit(match{from(l.Twin), openflow.InVLAN(0)}, append(l.MTU.measure(false), sortFor(l.Number)...)...),
+			Admit.permit(match{from(l.Twin), anyTag}, append(l.MTU.measure(true), sortFor(l.Number)...)...),
+		}
 	}
 	if len(l.Note) > 0 {
 		admit.Actions = slices.Insert(admit.Actions, 0, openflow.Note(l.Note))
@@ -90,7 +93,7 @@ func twinFlows() (flows []openflow.Flow) {
 	for _, kind := range allBut(ethType, uint64(LinkFrameType)) {
 		for _, unmarked := range allBut(marked, Mark) {
 			unmarked.ID = openflow.EthDst
-			flows = append(flows, Sort.permit(match{kind, unmarked}, leaveByOutPort()...))
+			flows = append(flows, Sort.permit(match{kind, unmarked, tooLarge.Is(0)}, leaveByOutPort()...))
 		}
 	}
 	return flows

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"slices"
@@ -94,6 +95,9 @@ func dropsWhatTheFilterCannotRead(n *network) {
 	n.expect(read...)
 	n.expect(append(dropped(all...), read...)...)
 
+	n.operate("fw", "filter", pass, "priority=9,dl_vlan=20,actions=drop")
+	n.expect(line.carries(f.Tagged(21, 20)), line.carries(labelled), line.drops(f.Tagged(20)), line.drops(f.Tagged(20).TaggedAs(outside.Dot1Q, 0)))
+
 	n.operate("fw", "filter", pass, deny, "priority=1,mpls,actions=in_port", "priority=1,dl_type=0x8864,actions=drop")
 	n.expect(line.carries(labelled), atFirewall.carries(labelled), atFirewall.drops(pppoe), atFirewall.drops(hidden[0]))
 }
@@ -151,6 +155,12 @@ func tellsKindsOfTagsApart(n *network) {
 	n.apply()
 	n.operate("a", "br0", fmt.Sprintf("in_port=%d,dl_vlan=%d,udp,tp_dst=443,actions=output:%d", sharedTwin, sharedVLAN, uplinkPort))
 	defer n.operate("a", "br0")
+	// This is as many passes as the manual leaves to a filter.
+	fourTimes := []string{pass, "table=4,actions=in_port"}
+	for table := range 4 {
+		fourTimes = append(fourTimes, fmt.Sprintf("table=%d,priority=1,ip,actions=ct(%s,table=%d)", table, inZone, table+1))
+	}
+	n.operate("a", "filter", fourTimes...)
 	f := web.Frame()
 	own := f.Tagged(sharedVLAN)
 	probes := []probe{
@@ -193,19 +203,36 @@ func dropsOnlyWhatIsTooLarge(n *network) {
 	n.add(large, small)
 	n.apply()
 	n.expect(large.carries(web.Sized(1500).Frame()), small.carries(web.Frame()), large.drops(web.Sized(1501).Frame()))
-	for _, oversize := range []frame{web.Sized(2000).Frame(), web.Sized(1600).Frame(), slices.Concat(web.Frame(), outside.Payload(1500))} {
+	amid := func(oversize probe, small service) {
 		var probes []probe
 		for range 10 {
-			probes = append(probes, large.drops(oversize), small.carries(web.Frame()))
+			probes = append(probes, oversize, small.carries(web.Frame()))
 		}
 		for range 5 {
 			journeys := n.send(probes...)
 			n.expect(small.carries(web.Frame()))
 			if got := n.arrived(journeys...); got != len(probes)/2 {
-				n.Fatalf("among frames of %d bytes, %d of %d small ones arrived", len(oversize), got, len(probes)/2)
+				n.Fatalf("among frames of %d bytes, %d of %d small ones arrived", len(oversize.frame), got, len(probes)/2)
 			}
 		}
 	}
+	for _, oversize := range []frame{web.Sized(2000).Frame(), web.Sized(1600).Frame(), slices.Concat(web.Frame(), outside.Payload(1500))} {
+		amid(large.drops(oversize), small)
+	}
+
+	// The operator's bridge sends a shared VLAN over the twin of the same link.
+	beside := service{number: 9, from: end{"a.shared", 9}, to: end{"e.blue", 9}, way: "a x e"}
+	n.add(beside)
+	n.apply()
+	n.operate("a", "br0", fmt.Sprintf("in_port=%d,actions=output:%d", sharedTwin, linkTwin))
+	defer n.operate("a", "br0")
+	resizeShared := func(mtu int) {
+		n.check(cmp.Or(set(a.Space, fmt.Sprint("mtu ", mtu), "shared"), set(n.outside.Space, fmt.Sprint("mtu ", mtu), "a.shared")))
+	}
+	resizeShared(9000)
+	defer resizeShared(pipeline.LinkMTU)
+	n.expect(beside.carries(web.Frame()))
+	amid(probe{from: "a.shared", frame: web.Sized(2000).Frame().Tagged(sharedVLAN)}, beside)
 }
 
 // misstated returns the packet's frame with another length in its IP header, as a size of its payload.
