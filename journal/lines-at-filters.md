@@ -20,7 +20,7 @@ Unless a figure is given, an option was weighed on paper, against the source of 
 | **Copy the operator's rules for the port, with the line's mark in the address's place** | Built. Only rules that name a source are copied, and in the first table only those for the line's VLAN. |
 
 A copy can be missing, and the frame would then fall to a rule that passes the rest. So the frame is marked as waiting, and only a gate that is written in one bundle with the copies clears that. `replace-flows` deletes both, and so fails shut. `add-flow` [does not](bugs/added-rule-waits-for-agent.md).
-The agent waits for the monitor's barrier before it writes, so half of the operator's bundle is never copied. If the bridge refuses the copies, all gates go, and the ports are reported.
+The agent waits for the monitor's barrier before it writes, so half of the operator's bundle is never copied. If the bridge refuses a line's copies, its gate goes, and its port is reported.
 
 Seven bits of the mark's step serve lines, under six that are set. An agent of the earlier release never gives a line such a mark, so flows that are left in a filter after going back do nothing.
 

@@ -6,6 +6,8 @@
 
 **Cause.** A line's frames match only the rule's copy. The rule itself is idle, and the agent removes the copy when it has expired. A rule that passes packets would lapse in the same way, and stop the line.
 
-**Open.** I would give the copy the idle timeout, and keep it after the rule has expired as idle until it expires too. The cheaper way is to count a filter with such a rule as one that cannot serve that port's lines.
+**Fix.** The copy of a rule that drops hands a clone of the frame, with the port's address, to the rule itself, which so counts it. The clone has no ticket. A rule with actions cannot be touched that way, as they would be done twice: with an idle timeout it still lapses under a line's traffic, and the next rule then judges the line.
 
-**Test.** The case `leaks/idle-rule-lapses-under-line`.
+**Test.** The case `leaks/idle-rule-lapses-under-line`. `TestARuleForUntaggedFramesIsCopiedAndCountsALinesDrops` in agent/internal/bridge.
+
+**Cost.** None that was measured.

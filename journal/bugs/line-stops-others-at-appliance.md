@@ -10,4 +10,4 @@
 
 **Test.** `TestNothingGoesByBytesThatACustomerChooses` in lab/ovs/trial, on both datapaths; the case `leaks/line-stops-others-at-appliance`.
 
-**Cost.** A switch with an appliance has about 330 more flows, and a cache entry for each pair of a line's addresses. An appliance cannot judge a line by its MAC addresses. Frames that are inside it when the agent is upgraded, or loses its state, leave with a wrong source.
+**Cost.** A switch with an appliance has some 300 more flows, and a cache entry for each pair of a line's addresses. An appliance cannot judge a line by its MAC addresses. Frames that are inside it when the agent is upgraded, or loses its state, leave with a wrong source.

@@ -6,6 +6,8 @@
 
 **Cause.** On such a port a tagged frame is read anew behind the spare tag, again once that is off, and a third time for its hash. With the filters' four that makes seven passes, and `ovs-vswitchd` allows six.
 
-**Open.** I would leave out the second reading where the hash follows, since the hash has the frame read anew too. If that cannot be done, the manual's limit must be three for every tagged frame at such a port, and the changelog must say so.
+**Fix.** The second reading is left to the hash, unless the frame has had its hash already. The author had taken that reading and the hash for one pass.
 
-**Test.** The case `traffic/mixed-port-loses-fourth-ct`.
+**Test.** The case `traffic/mixed-port-loses-fourth-ct`. `TestNothingGoesByBytesThatACustomerChooses` in lab/ovs/trial.
+
+**Cost.** One more flow for each such port.

@@ -6,6 +6,8 @@
 
 **Cause.** `gates` opens for all wrapped frames if no rule names an Ethernet type. A rule on `dl_vlan` also judges such a frame differently.
 
-**Open.** I would give no gate to a frame of VLAN 0 with a further tag if any rule names a VLAN, as the stage `Bare` drops it before an appliance.
+**Fix.** If a rule names a VLAN, and the tag that it sees is the customer's, a wrapped frame has a gate under any outer tag but that of VLAN 0.
 
-**Test.** The case `leaks/priority-tag-hides-vlan`.
+**Test.** The case `leaks/priority-tag-hides-vlan`. `TestNothingGoesByBytesThatACustomerChooses` in lab/ovs/trial.
+
+**Cost.** 13 gates in place of one.

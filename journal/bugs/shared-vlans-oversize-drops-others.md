@@ -6,6 +6,8 @@
 
 **Cause.** A twin's frames leave by the same device as the services', and in the same batch. They are not measured first, on a link or on a shared port.
 
-**Open.** I would send them by the stage `Fit` too.
+**Fix.** A twin's frames are measured against the link's or the port's MTU too. On a link a frame can still get past that by an IP packet's padding, or by up to four bytes under a tag of 802.1ad.
 
-**Test.** The case `leaks/shared-vlans-oversize-drops-others`.
+**Test.** The case `leaks/shared-vlans-oversize-drops-others`. The trial "oversize frames" of `TestFeatures` in lab/ovs/trial.
+
+**Cost.** One check for each of those frames, in user space.

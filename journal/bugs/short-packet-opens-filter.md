@@ -12,7 +12,12 @@ By reading, it stays while it has traffic, until flows change.
 
 The two parsers are Open vSwitch's. But `inspectFlows` in `internal/switches/pipeline/fragments.go`, which is to hand a filter only what it can judge, asks a whole datagram for a protocol alone. See [cut-short-packet-passes-filter](cut-short-packet-passes-filter.md).
 
-**Open.** I would have Inspect drop whole TCP, UDP and SCTP packets that show port 0, as it does first fragments. The cache would then hold that drop under the true port, so the entry must be the sender's alone.
-ICMP needs thought, since its zeros are a valid echo reply. A cache of the filter's that matches the tenant's zone would at least spare the others.
+**Fix.** On the kernel's datapath the agent gives a filter eight guards, in its first table and in each that a `ct` names. They drop a packet that shows no protocol, or the port 0, and read its whole mark. So what is cached is a drop, for the sender's service alone. The same had happened with an IP length beyond the frame, where the bridge sees no protocol, and one verdict was cached for all of UDP. ICMP's zeros are an echo reply, so a `ct` that commits nothing cuts ICMP to its IP length before the filter, and both parsers then agree.
 
-**Test.** `lab/cases/kernel/short-packet-opens-filter`.
+Dropping such packets in Inspect was the first idea, and is not enough: a sound packet for a nearby port leaves an entry there, which takes the other on to the filter.
+
+**What stays.** The guards drop, so losing one does not fail shut. After a reload with a dead agent the hole is open until the agent is back, as with [other derived flows](added-rule-waits-for-agent.md). A tenant's malformed packet can stop its own packets of that port or protocol while they keep the entry alive. By reading, a first fragment of ICMP that is cut short can still give its own service's fragments an echo reply's verdict.
+
+**Test.** `lab/cases/kernel/short-packet-opens-filter`. The trial "packets whose IP length is wrong" of `TestNothingGoesByBytesThatACustomerChooses` in lab/ovs/trial. On the kernel's datapath it fails without the guards, and without the `ct`.
+
+**Cost.** On the kernel's datapath, a filter's cache tells apart more ports, packets for port 0 pass no filter, and ICMP loses its padding there.

@@ -6,6 +6,8 @@
 
 **Cause.** The copy has the match as the monitor holds it, and the bridge answers `OFPBMC_DUP_FIELD`: for "no tag", it seems to name both `vlan_vid` and `vlan_tci`. Those actions get `OFPBAC_MATCH_INCONSISTENT`, since OpenFlow 1.4 is stricter than the 1.0 that `ovs-ofctl` speaks by default. After any refusal `filterWatch.serve` removes every line's gate.
 
-**Open.** I would name the tag once in a copy, and shut only the lines whose copies were refused.
+**Fix.** A flow is written with its tag named once. After a refusal each line's flows are written by themselves, so only the lines whose copies are refused are shut, and only their ports are reported. A rule that only OpenFlow 1.0 allows still shuts its own port's lines, until it is given the match that its action needs.
 
-**Test.** The case `traffic/untagged-rule-stops-all-lines`.
+**Test.** The case `traffic/untagged-rule-stops-all-lines`. `TestARuleForUntaggedFramesIsCopiedAndCountsALinesDrops` and `TestARuleThatCannotBeCopiedShutsOnlyItsOwnPortsLines` in agent/internal/bridge.
+
+**Cost.** None.
