@@ -131,7 +131,7 @@ func (w *work) lacks(d *demand, lane fabric.Lane, wanted int64) bool {
 	d.swayed = true
 	l := w.loads[lane]
 	if d.had != nil && d.had(lane) {
-		l.paths, l.detours = l.paths-w.overbooked()[lane], 0
+		l = load{paths: l.paths - w.overbooked()[lane]}
 	}
 	return l.paths+l.detours+l.excess+w.placed[lane]+sumAt(d.beside, lane).paths-own.paths-own.detours+wanted > capacity
 }

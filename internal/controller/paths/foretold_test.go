@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -229,10 +230,11 @@ func TestAHandOverIsLostWithTheChangeThatForbidsItAndThePreviewSaysSo(t *testing
 	}
 }
 
-// A status tells neither which of two parallel links a path takes, nor a former bandwidth, so a few answers may differ.
+// A status tells neither which of two parallel links a path takes, nor a former bandwidth, so two answers are known to be wrong.
 func TestSimulationsAndPreviewsNameTheServicesThatTheControllersStopForWantOfRoom(t *testing.T) {
 	t.Parallel()
-	var trials, short, differing int
+	var trials, short int
+	var differing []uint64
 	for seed := *firstSeed; seed < *firstSeed+8**numSeeds; seed++ {
 		rng := rand.New(rand.NewPCG(seed, 59))
 		n := randomNetwork(rng)
@@ -295,12 +297,13 @@ func TestSimulationsAndPreviewsNameTheServicesThatTheControllersStopForWantOfRoo
 		wrong := slices.IndexFunc(carried, func(s plan.Service) bool { return w.carries(s) == slices.Contains(named, "a/"+s.Name) })
 		if trials++; wrong >= 0 {
 			t.Logf("seed %d: %v were named, which is wrong of %s", seed, named, carried[wrong].Name)
-			differing++
+			differing = append(differing, seed)
 		}
 	}
-	if t.Logf("of %d trials, %d foretold a shortage and %d differed", trials, short, differing); short < trials/12 || differing > trials/20 {
-		t.Fail()
+	if t.Logf("of %d trials, %d foretold a shortage", trials, short); short < trials/12 {
+		t.Fatal("too few did")
 	}
+	known.Wrong(t, "overbooking-forecast-wrong", fmt.Sprint(differing), "[]", "[41 125]")
 }
 
 func (w *world) outlastOverbooking() {

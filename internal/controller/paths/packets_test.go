@@ -35,8 +35,8 @@ type trip struct {
 	// out is nil unless it was delivered.
 	out    *segment.Delivery
 	looped bool
-	// refused says that it was sent over a link that the far end has shut.
-	refused bool
+	// refused says that it was sent over a link that the far end has shut, and metShut that either end had shut one that it was to take.
+	refused, metShut bool
 }
 
 func (t *trip) at() ident.Switch { return t.switches[len(t.switches)-1] }
@@ -155,6 +155,7 @@ func (p *plane) hop(t *trip, a segment.Adjacency) bool {
 	var live []plan.Wire
 	for _, w := range p.numbers[t.at()].Wires {
 		left := slices.ContainsFunc(p.table(t.at()).Members, func(m segment.Members) bool { return m.Adjacency == a && !slices.Contains(m.Ports, w.Port) })
+		t.metShut = t.metShut || (w.Own == a || w.Bundle == a) && (p.shuts(t.at(), w.Port) || p.shuts(w.Peer, w.PeerPort))
 		if (w.Own == a || w.Bundle == a) && (!left || p.defect == ignoresMembers) && p.live(w.Link(t.at())) && !p.shuts(t.at(), w.Port) {
 			live = append(live, w.Wire)
 		}

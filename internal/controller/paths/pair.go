@@ -68,6 +68,23 @@ func (p *pair) yields(i int) bool {
 	return p.sides[i] != nil && p.sides[i].unplugged && p.sides[1-i] != nil && !p.sides[1-i].unplugged
 }
 
+// carried reports whether a side with no path has lost one, and has not given that up.
+func (s *side) carried() bool {
+	if s.ingress == nil {
+		return s.highest > 0
+	}
+	return s.entered.Serial > 0 && s.ingress.Retired <= s.entered.Serial
+}
+
+// precedes reports whether the second by name has the better claim to a way that only one can have.
+func (p *pair) precedes() bool {
+	first, second := p.sides[0], p.sides[1]
+	if p.overdue(second) {
+		return p.overdue(first) && p.now/turnTaking%2 == 1
+	}
+	return p.overdue(first) || second.carried() && !first.carried()
+}
+
 // overdue reports whether a side with no path has had its time to get one. That begins when it loses its path, to a failure or to the plan.
 func (p *pair) overdue(s *side) bool {
 	if s.ingress == nil || s.current == nil && !s.entered.Parked() {
@@ -77,6 +94,11 @@ func (p *pair) overdue(s *side) bool {
 	for t, passage := range p.path(s.service) {
 		if !passage.Carries() {
 			broken = max(broken, p.Since(p.Links(t.Switch, t.Hop)), p.brokenSince(t.Crossing))
+		}
+	}
+	for _, stop := range s.entered.Stops { // After a boot it also waits for the links.
+		if sw := stop.Switch; s.carried() && p.justBooted(sw) {
+			broken = max(broken, p.ForwardsSince(sw), p.Since(p.plan.LinksOf(sw)))
 		}
 	}
 	gaveUp := s.ingress.Retired > s.entered.Serial && s.ingress.Date > broken

@@ -387,7 +387,7 @@ func (t *trial) mayBeStopped(s plan.Service, shown *plane, trip *trip) bool {
 const undoneByAShut = "repairs undone by a late shut"
 
 // install checks that a decision which knew of every failure breaks no path that worked then, and works now.
-// In each history one may do so, if it did not know that a link was shut.
+// In each history one may do so, if it did not know that a link was shut, and its packets meet that link.
 func (t *trial) install(d *device, l *letter) {
 	var working []probe
 	p, excused := t.plane(), false
@@ -404,10 +404,11 @@ func (t *trial) install(d *device, l *letter) {
 	}
 	t.trace("switch %d takes the decision of %d", d.id, l.version)
 	for _, in := range working {
-		if t.tally["working paths across a change"]++; p.send(in).out != nil {
+		trip := p.send(in)
+		if t.tally["working paths across a change"]++; trip.out != nil {
 			continue
 		}
-		if excused {
+		if excused && trip.metShut {
 			t.tally[undoneByAShut] = 1
 		} else {
 			t.violate("broken", "the decision of %d for switch %d stops %v: %s", l.version, d.id, in, show(l.change))

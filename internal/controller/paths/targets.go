@@ -65,8 +65,8 @@ func (p *pair) restarts() (targets [2]*route.Route) {
 	}
 	// The one that has just lost its path comes first, or else the first by name, until it has had its time. They then take turns,
 	// since either's switches may install nothing.
-	order, turn := [2]int{0, 1}, p.now/turnTaking%2
-	if p.yields(0) || !p.yields(1) && p.overdue(p.sides[0]) && (turn == 1 || !p.overdue(p.sides[1])) {
+	order := [2]int{0, 1}
+	if p.yields(0) || !p.yields(1) && p.precedes() {
 		order = [2]int{1, 0}
 	}
 	for _, i := range order {

@@ -110,10 +110,24 @@ func TestOneOfAPairCarriesThoughTheSearchForBothMeetsManyFullLinks(t *testing.T)
 	}
 }
 
-func TestTheHalfThatCarriesKeepsTheOnlyWayThroughANewPolicy(t *testing.T) {
-	for holder := range 2 {
-		for wait := range 12 {
-			w := newWorld(t, network("a-f f-z"), 1)
+func TestTheHalfThatCarriesKeepsTheOnlyWay(t *testing.T) {
+	reboot := func(name string) func(*world) {
+		return func(w *world) {
+			w.device(name).restart(true)
+			w.cut[w.link(name, "f")] = true
+			w.pass(3 * time.Second)
+			clear(w.cut)
+		}
+	}
+	for name, upset := range map[string]func(*world){
+		"a new policy": func(w *world) {
+			w.edit(&pb.PlanEdit{Policies: []*pb.PlanPolicy{{FromRegion: "north", ToRegion: "south", ViaRole: "firewall"}}})
+		},
+		"a boot of the ingress": reboot("a"),
+		"a boot of the egress":  reboot("z"),
+	} {
+		for trial := range 24 {
+			w, holder := newWorld(t, network("a-f f-z"), 1), trial%2
 			put := func(i int, c *pb.ServiceConstraints) *pb.PlanService {
 				return w.service(fmt.Sprint("p", i), fmt.Sprintf("1%d.0.0.0/8", i), "a", "z", c)
 			}
@@ -121,10 +135,14 @@ func TestTheHalfThatCarriesKeepsTheOnlyWayThroughANewPolicy(t *testing.T) {
 			w.settle()
 			w.edit(&pb.PlanEdit{Services: []*pb.PlanService{put(0, &pb.ServiceConstraints{DiverseFrom: "p1"}), put(1, &pb.ServiceConstraints{DiverseFrom: "p0"})}})
 			w.settle()
-			w.report(time.Duration(wait)*10*paths.Tick, 1)
-			w.edit(&pb.PlanEdit{Policies: []*pb.PlanPolicy{{FromRegion: "north", ToRegion: "south", ViaRole: "firewall"}}})
-			if w.await(holder, "", time.Second); !w.settle() || w.half(holder) != "a f z" {
-				t.Fatalf("p%d carried, and now they go %q and %q", holder, w.half(0), w.half(1))
+			w.report(time.Duration(trial/2)*10*paths.Tick, 1)
+			upset(w)
+			for range 25 {
+				w.tick()
+			}
+			if !w.settle() || w.half(holder) != "a f z" {
+				t.Errorf("p%d carried, and after %s they go %q and %q", holder, name, w.half(0), w.half(1))
+				break
 			}
 		}
 	}

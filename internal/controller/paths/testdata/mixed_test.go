@@ -31,9 +31,12 @@ func TestNoMixtureOfTwoReleasesDecisionsMisleadsAPacket(t *testing.T) {
 		}
 		if found := trial.judged(func() {
 			for _, kind := range [...]spell{anything, failures, nudges, anything} {
+				if kind == failures && trial.rated { // Its judge takes a stop for want of room for a fault. The earlier release may not settle either.
+					continue
+				}
 				trial.mix = mix(0.5)
 				trial.turmoil(kind)
-				if trial.mix = nil; kind == failures && !trial.rated { // The earlier one does not always settle with bandwidths.
+				if trial.mix = nil; kind == failures {
 					trial.mix = mix(1)
 				}
 				trial.calm()
