@@ -295,6 +295,8 @@ func (t *trial) checkRoom() {
 		course, crossings := f.Course(&s)
 		for _, c := range crossings {
 			for _, share := range f.AppendShares(nil, c, f.Passage(c)) {
+				start, _ := f.Start(share.Lane) // A dead ingress has not lowered its policer.
+				held[lane{wireOf(e.plan.Link(share.Lane.Link())), start}] += plan.Rate(fabric.Excess(&s, course.Rate)) / plan.Rate(share.Parts)
 				for _, way := range []fabric.Lane{share.Lane, share.Lane.Reverse()}[:len(s.Directions())] {
 					from, _ := f.Start(way)
 					held[lane{wireOf(e.plan.Link(way.Link())), from}] += plan.Rate(fabric.Reserved(&s, course.Rate)) / plan.Rate(share.Parts)

@@ -61,6 +61,9 @@ func (x *index) judgeBooking(b *book, v *verdict) {
 	}
 	v.state = room.StateOf(&s.Service, right, room.Rules{Ingress: b.ingress, Entered: b.current != nil, Staged: len(b.staged()) > 0})
 	v.rank, v.granted, v.outdated = right.Rank, fabric.Reserved(&s.Service, right.Granted), b.current != nil && !b.fits(b.current)
+	if right.Former != "" { // A boot of all its stops may have left no other trace of a move.
+		v.rerouted = right.Moved
+	}
 	if v.state == room.Waiting || v.state == room.Capped {
 		v.refused = b.ingress.Refused
 	}
