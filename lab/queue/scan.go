@@ -56,7 +56,7 @@ func scan(log string) (f findings) {
 			lines, logged[test] = append(lines, testLine{test, line}), entry[1]
 		case strings.HasPrefix(line, "testing: warning: "+noTests):
 			f.skips = append(f.skips, skip{wholeJob, noTests})
-		case strings.HasPrefix(line, "        "):
+		case strings.HasPrefix(line, "    "):
 			lines = append(lines, testLine{test, line})
 		default:
 			lines = append(lines, testLine{"", line}) // The runtime and child processes write whoever's turn it is.

@@ -25,7 +25,7 @@ ctl status > status.log; sed -n '3p; /^c1 /p' status.log
 for c in c1 c2; do curl -s $(addr $c):9000/metrics | grep -E '^cairn_(spare|margin)_controllers|^cairn_peer_connected.* 0$' | xargs echo $c; done
 curl -so /dev/null -w 'c1 /readyz %{http_code}\n' $(addr c1):9000/readyz
 grep -q '1 more may fail' status.log || { [ -z "$CONTROL" ] || setup_failed "the cluster is not well"; exit 0; }
-saved() { local from=$(wc -l < load.log); sleep $1; tail -n +$((from + 1)) load.log | tr = ' ' | awk '{s += $4; l += $6} END {print s + 0, l + 0}'; }
+saved() { local from=$(wc -l < load.log); sleep $1; tail -n +$((from + 1)) load.log | tr '=' ' ' | awk '{s += $4; l += $6} END {print s + 0, l + 0}'; }
 stop c5; read -r n late < <(saved 2); echo "with c5 stopped too, in 2 s of even load: $n updates saved, $late after over 500 ms"
 kill -USR2 ${PID[load]}; sleep 5; read -r n late < <(saved 9)
 echo "the same load, as 400 flows of one switch at a time: $n of about 7,200 updates saved in 9 s, $late after over 500 ms"; ctl status | sed -n '1p; 3p; /^c1 /p'
