@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -33,6 +34,22 @@ func (n *network) awaitMetrics(address string, patterns ...string) {
 		}
 		return err
 	}))
+}
+
+// awaitRest waits until no agent has changed a flow for longer than its last sweep of the cache may follow.
+// Packets that meet a sweep can go uncounted, which the case failover-loses-counts shows.
+func (n *network) awaitRest() {
+	n.Helper()
+	const rest = 2 * time.Second
+	last, since := map[string]string{}, time.Now()
+	must.Await(n, "the bridges rest", func() bool {
+		for name, b := range n.Bridges {
+			if flows := must.Get(b.Output(n.Context(), "ovs-ofctl -O OpenFlow14 --no-stats --sort dump-flows cairn")); flows != last[name] {
+				last[name], since = flows, time.Now()
+			}
+		}
+		return time.Since(since) > rest
+	})
 }
 
 func TestAgentsCountEachServicesPacketsAcrossARepair(t *testing.T) {
@@ -64,6 +81,7 @@ func TestAgentsCountEachServicesPacketsAcrossARepair(t *testing.T) {
 			n.awaitMetrics(agents[sw].Addr().String(), series("packets", packets), series("bytes", packets*size), series("drops", drops))
 		}
 	}
+	n.awaitRest()
 	send(10, 80)
 	send(3, 23)
 	expect("a", "ingress", 13, 118, 0)
@@ -75,6 +93,7 @@ func TestAgentsCountEachServicesPacketsAcrossARepair(t *testing.T) {
 
 	must.Get(n.Darken(t.Context(), "f1"))
 	n.awaitPath("a f2 z", "shop/line", "shop/ip")
+	n.awaitRest()
 	send(5, 80)
 	expect("a", "ingress", 18, 118, 0)
 	expect("z", "egress", 15, 114, 0)
