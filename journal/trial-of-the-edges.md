@@ -31,6 +31,11 @@ It used the real programs and real frames, with Open vSwitch 3.1 in user space, 
 
 The first control of the idle rule failed through the script: its packets came in bursts, and a busy machine parted those by more than the timeout. It now sends one stream.
 
+## After the authors' fixes
+
+Seven of the eight cases were then right, all but `going-back-leaves-twin-dark`. The frames of the second trial fared as before, and four `ct` actions passed on a mixed port.
+The upgrade's streams lost up to 63% in one run, beside three other trials on the same cores, where the earlier release lost probes too. Run alone, a plain restart, the upgrade and the way back lost none.
+
 ## Leads
 
 - Copies number a port's lines times its rules, with no limit. With 400 and 500 the filter had 200,910 flows, and the agent reached 700 MiB. An application that orders lines can raise that.
