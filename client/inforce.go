@@ -80,8 +80,9 @@ func (a *Application) WaitInForce(ctx context.Context, saved Saved, names ...str
 	}
 }
 
+// carries also holds for a service that lacks only its to_mac. That counts as down, but delivers its frames, and no wait would change it.
 func carries(s *ServiceStatus) bool {
-	return !slices.Contains([]string{"down", "breach", "unknown"}, s.State)
+	return s.Reason == fabric.NoMAC.Name() || !slices.Contains([]string{"down", "breach", "unknown"}, s.State)
 }
 
 func notInForce(statuses map[string]*ServiceStatus, names []string, saved Saved) (waiting []*ServiceStatus, _ error) {

@@ -6,7 +6,7 @@
 
 **Cause.** The wait looked only at the rules.
 
-**Fix.** It also waits while the service is down, in breach or unknown.
+**Fix.** It also waits while the service is down, in breach or unknown. The first fix also failed a service with no `to_mac`, which delivers its frames; `TestLinesOnSimulatedSwitches` caught that.
 
 **Test.** `TestAWaitFailsForAServiceWhosePortIsNotAdopted` in client, and the case.
 
