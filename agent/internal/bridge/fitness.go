@@ -64,7 +64,7 @@ func (c *Config) inspect(ctx context.Context) (own bool, _ error) {
 		}
 	}
 	if !hasLinks {
-		c.Log.Warn("no port is adopted as a link, so the switch has no neighbours; run 'cairn-agent port adopt PORT --role link'")
+		c.Log.Warn("no port is adopted as a link, so the switch has no neighbours; run 'cairn-agent port adopt PORT --role link', or 'cairn-agent move' if it carried services under an earlier release")
 	}
 	return true, nil
 }

@@ -117,7 +117,7 @@ func (w *worker) prepare(s *session, news update, here *site, first bool) error 
 	p.sw.Tickets.LastWaypoint = cmp.Or(p.sw.Tickets.LastWaypoint, here.LastZone)
 	reissued, err := p.update(news, here.pipeline())
 	if here.Appliance {
-		w.reserveZones()
+		w.reserveZones(here.LastZone)
 	}
 	for err == nil && len(p.fresh) > 0 {
 		if err = s.control.FlushZone(p.fresh[0]); err == nil {
@@ -140,9 +140,11 @@ func (w *worker) prepare(s *session, news update, here *site, first bool) error 
 
 // reserveZones keeps the database's count of zones ahead of the tickets'. A run with no state goes on from there, and so does not give
 // one tenant the VLAN that another has just had. The count moves in strides, since each write has ovs-vswitchd read its settings anew.
-func (w *worker) reserveZones() {
+func (w *worker) reserveZones(kept uint16) {
 	const stride = 16
-	if last := (uint32(w.program.sw.Tickets.LastWaypoint)/stride + 2) * stride; len(w.program.fresh) > 0 && w.lastZone.Swap(last) != last {
+	// Zones from before the appliance came are its VLANs too.
+	given := w.program.sw.Tickets.LastWaypoint
+	if last := (uint32(given)/stride + 2) * stride; (len(w.program.fresh) > 0 || given != kept) && w.lastZone.Swap(last) != last {
 		wake.Signal(w.ports.databaseDue)
 	}
 }

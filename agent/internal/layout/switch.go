@@ -103,7 +103,7 @@ func (sw Switch) change(ctx context.Context, do func(*survey, *edit) error) (s *
 		if text, _ := json.Marshal(s.record); string(text) != s.root.ExternalIDs[recordKey] { // It never fails.
 			ids := maps.Clone(s.root.ExternalIDs)
 			ids[recordKey] = string(text)
-			e.do(ovsdb.Update("Open_vSwitch", ovsdb.Columns{"external_ids": ids}))
+			e.do(ovsdb.Update("Open_vSwitch", ovsdb.Columns{"external_ids": ids}), ovsdb.Durably()) // Nothing else remembers it.
 		}
 		if len(e) == 0 {
 			return s, false, nil

@@ -103,7 +103,8 @@ func Find(ctx context.Context, sw layout.Switch, found *layout.Layout) (*Leftove
 func (l *Leftovers) shutsStem() string { return shutsKey + l.layout.Operator + "/" }
 
 // Carried reports whether the old agent carried services here, and the switch has not been moved since.
-func (l *Leftovers) Carried() bool { return len(l.flows)+len(l.shuts) > 0 }
+// After a reboot, its BFD is all that tells of it on a switch where no service starts.
+func (l *Leftovers) Carried() bool { return len(l.flows)+len(l.shuts)+len(l.watched) > 0 }
 
 // entrance is where the old agent took a prefix's packets from the operator's flows. With no port, that was everywhere.
 type entrance struct {
@@ -194,6 +195,6 @@ func (l *Leftovers) Remove(ctx context.Context, drops []openflow.Flow) error {
 	for _, name := range l.watched {
 		operations = append(operations, ovsdb.Update("Interface", ovsdb.Columns{"bfd": ovsdb.TextMap{}}, ovsdb.Named(name)))
 	}
-	_, err := l.sw.Database.Transact(ctx, operations...)
+	_, err := l.sw.Database.Transact(ctx, append(operations, ovsdb.Durably())...)
 	return err
 }

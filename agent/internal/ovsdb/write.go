@@ -33,6 +33,9 @@ func Mutate(table, column, how string, value any, where ...Condition) Operation 
 	return Operation{"op": "mutate", "table": table, "where": append([]Condition{}, where...), "mutations": [][3]any{{column, how, value}}}
 }
 
+// Durably has the transaction, and all before it, reach the disk before it is confirmed.
+func Durably() Operation { return Operation{"op": "commit", "durable": true} }
+
 // Await holds a transaction up until some row meets all the conditions.
 func Await(table string, where ...Condition) Operation {
 	return Operation{"op": "wait", "table": table, "where": where, "columns": []string{"_uuid"}, "until": "!=", "rows": []any{}}
