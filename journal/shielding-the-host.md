@@ -21,8 +21,11 @@ The first plan gave the agent no capability, and left the tables to `port adopt`
 
 The commands and the agent may run in another network namespace than `ovs-vswitchd`, as in all our tests. They find the daemon's by its control socket's peer. If they may not look there, they use their own, and only if that has the device `cairn`. Otherwise they could close an unrelated `eth0`.
 
+A tester then had a Linux bridge flood its frames out of a member that had been adopted. So such a member is refused, and a fourth table, of the family `bridge`, closes that way out for ports that are adopted already.
+
 ## What is left
 
+- In user space a macvlan in a container can still send by an adopted device. An egress hook cannot tell its frames from those of Open vSwitch's packet socket, and the device is in another namespace.
 - A VLAN device that the operator has built on an adopted device is found only once it exists. At a boot it is closed when the agent starts.
 - With no agent running, a flush of all tables opens the ports. The switch is then reported as unheard.
 - An agent of 17bc9f12 reports nothing of this, so `audit` cannot tell of its switch.

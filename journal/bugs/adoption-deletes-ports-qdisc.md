@@ -6,6 +6,8 @@
 
 **Cause.** `ovs-vswitchd` resets the qdiscs of a device that joins a bridge. The adoption judges only the database, the bridge's port flags, and the use of an internal port.
 
-**Open.** I would refuse a port that has a qdisc with a handle of its own and no `qos`, or an ingress qdisc and no policer, and name `qos` and `ingress_policing_rate` as the remedy.
+**Fix.** A port of the operator's bridge is refused if it has a root qdisc with a handle and no `qos`, or an ingress qdisc and no policer. A device that is in no bridge loses its qdiscs as it would by `add-port`.
 
-**Test.** The case `traffic/adoption-deletes-ports-qdisc`.
+**Test.** The case `traffic/adoption-deletes-ports-qdisc`. Also `TestAnAdoptionThatWouldLoseASettingIsRefusedBeforeAnyChange`.
+
+**Cost.** Such a limit must be put in the database first.

@@ -6,6 +6,6 @@
 
 **Cause.** A twin is made dark by a BFD session in the database, which outlasts the agent. The earlier agent neither knows nor removes it.
 
-**Open.** I would clear those sessions at an orderly stop, though the twin of a dead link would then be live during a restart. Otherwise going back needs a step: `ovs-vsctl clear Interface PORT-twin bfd` for each twin with `bfd:cairn=dark`.
+**Open.** Clearing those sessions at an orderly stop would make the twin of a dead link live during every restart, and lose the operator's packets then. That is far commoner than going back, so it was not done. Going back has a step instead, which [the reference](../../docs/reference/bridges.md#what-the-agent-sets) gives.
 
 **Test.** The case `traffic/going-back-leaves-twin-dark`.

@@ -9,6 +9,8 @@ An appliance that tracks connections by VLAN would apply one tenant's to another
 **Cause.** It is a hole in the fix of [appliance-vlan-passes-to-another](appliance-vlan-passes-to-another.md). `worker.reserveZones` in `agent/internal/bridge/worker.go` writes the count of zones only in a pass that gives one out while there is an appliance.
 Zones from before the adoption become VLANs too. Until a new tenant comes, the database's count stays 0, and a boot begins at 1.
 
-**Open.** I would write the count whenever there is an appliance and the database's is not ahead of the tickets'.
+**Fix.** With an appliance, the count is also written when the last zone that was given is not the database's count. A boot with no tenant does not move it.
 
-**Test.** `lab/cases/power/later-appliance-reuses-vlans`.
+**Test.** `lab/cases/power/later-appliance-reuses-vlans`. Also `TestTheZonesFromBeforeAnApplianceAreCounted`.
+
+**Cost.** None.

@@ -6,6 +6,8 @@
 
 **Cause.** The table `netdev cairn` has only ingress chains. The way out is closed in the families `inet` and `arp`, which bridged frames and another namespace's never meet. The adoption looks for a master or an upper device only at a port of the type `internal` or `tap`.
 
-**Open.** An egress chain would drop Open vSwitch's frames too. I would refuse to adopt a device that has a master other than Open vSwitch, and report `host_open` for an adopted one that has such a master. A table of the family `bridge` could also close it by name.
+**Fix.** A member of a Linux bridge or bond is refused. For a port that is adopted already, or joins one later, the table `bridge cairn` drops what the bridge would send by it. The container's macvlan is not closed: an egress chain would drop Open vSwitch's frames too.
 
-**Test.** The case `leaks/linux-bridge-floods-adopted-port`.
+**Test.** The case `leaks/linux-bridge-floods-adopted-port`. Also `TestABridgeOfLinuxGetsNothingOfATappedPort`.
+
+**Cost.** The kernel needs nftables' family `bridge`.

@@ -7,6 +7,8 @@ It ran with no link, and advised `port adopt --role link`. That was not refused 
 
 **Cause.** `Leftovers.Carried` in `agent/internal/move/leftovers.go` knows an old switch by its flows, or by the database's keys for the services that start there. A reboot takes the flows, and a waypoint, an egress or a transit switch has no such key.
 
-**Open.** I would also count the old agent's BFD on a port of the operator's bridge, which `Find` already reads. An old switch with no BFD leaves no trace, so the warning about links should name the move too.
+**Fix.** The old agent's BFD on a port of the operator's bridge counts too. An old switch that ran with no BFD leaves no trace, so the agent's warning about links also names the move.
 
-**Test.** `lab/cases/power/reboot-starts-agent-on-unmoved-switch`.
+**Test.** `lab/cases/power/reboot-starts-agent-on-unmoved-switch`. Also `TestARebootedSwitchIsKnownByTheOldAgentsBFD`.
+
+**Cost.** None.

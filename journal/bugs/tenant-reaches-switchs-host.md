@@ -6,7 +6,7 @@
 
 **Cause.** In user space Open vSwitch only taps a device, and Linux still gets each frame. Our tests brought ports up with no address, and never asked Linux.
 
-**Fix.** Three tables of nftables, which `port adopt`, the agent and a unit at the boot keep: [the shield](../shielding-the-host.md).
+**Fix.** Tables of nftables, which `port adopt`, the agent and a unit at the boot keep: [the shield](../shielding-the-host.md).
 
 **Test.** `lab/cases/leaks/tenant-reaches-switchs-host`, and `TestTheSwitchsLinuxIsKeptOffAdoptedPorts`, which runs on both datapaths.
 

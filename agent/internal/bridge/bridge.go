@@ -6,7 +6,7 @@
 //
 // The agent's calls only change the book and the ports, and wake one worker. That compiles what has changed, writes the difference,
 // and reports it once the datapath's cache has followed. Package layout keeps the bridges and ports in the database.
-// The operator's bridge and the filters' are reported too. The first is never written, and a filter gets only [pipeline.FilterFlows] and [pipeline.Needs.Flows].
+// The operator's bridge and the filters' are reported too. The first gets only holds, and a filter gets only [pipeline.FilterFlows] and [pipeline.Needs.Flows].
 //
 // All but a session outlives a restart of Open vSwitch. The decided table and the tickets are in a file, and the links' tokens
 // in the bridge's flows, so a restart of the agent loses no packet. Neither outlasts the machine's boot.

@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/describe"
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -24,19 +25,27 @@ type operator struct {
 	cache atomic.Pointer[vswitchd.Cache]
 	// changed hears of each change of their flows, if it is set.
 	changed func(openflow.Change)
+	// altered is signalled after each change of their flows or ports, and each listing.
+	altered chan struct{}
+	// holdSeen says that one of those flows was a hold.
+	holdSeen atomic.Bool
 	// bridge is the name of its own.
 	bridge atomic.Pointer[string]
 }
 
 func newOperator(filters ...foreign.Bridge) *operator {
-	o, untried := &operator{tried: newLatch()}, new(atomic.Int32)
+	o, untried := &operator{tried: newLatch(), altered: make(chan struct{}, 1)}, new(atomic.Int32)
 	for _, b := range append([]foreign.Bridge{foreign.Operators}, filters...) {
 		untried.Add(1)
-		w := &describe.Watch{Bridge: b, Changed: o.flowChanged, Tried: sync.OnceFunc(func() {
+		tried := sync.OnceFunc(func() {
 			if untried.Add(-1) == 0 {
 				o.tried.open()
 			}
-		})}
+		})
+		w := &describe.Watch{Bridge: b, Changed: o.flowChanged, Tried: func() {
+			tried()
+			wake.Signal(o.altered)
+		}}
 		w.SetNames(describe.Names{layout.FilterPort: b.Port()})
 		o.watches = append(o.watches, w)
 	}
@@ -52,6 +61,7 @@ func (o *operator) tell(a sink) {
 func (o *operator) setLayout(l *layout.Layout) {
 	o.bridge.Store(new(l.Operator))
 	o.watches[0].SetNames(l.OperatorsPorts)
+	wake.Signal(o.altered)
 }
 
 // run follows the bridges until ctx ends. It needs a layout.
@@ -76,7 +86,10 @@ func (o *operator) count() (n int) {
 }
 
 func (o *operator) flowChanged(c openflow.Change) {
-	if o.changed != nil {
+	if c.Cookie == holdCookie {
+		o.holdSeen.Store(true)
+	}
+	if wake.Signal(o.altered); o.changed != nil {
 		o.changed(c)
 	}
 	if cache := o.cache.Load(); cache != nil {

@@ -36,6 +36,8 @@ type program struct {
 	needs map[need]int
 	// These say what each filter needs of Cairn.
 	ingressNeeds, waypointNeeds pipeline.Needs
+	// handed counts the rules that start or end at the hand-over.
+	handed handed
 	// fresh has the zones that are to be flushed before any flow is laid.
 	fresh []uint16
 	// counters is nil unless metrics are served.
@@ -153,6 +155,7 @@ func (p *program) put(key string, e entry, r *reach) {
 }
 
 func (p *program) count(r *segment.Rule, delta int) {
+	p.handed.count(r, delta)
 	for _, n := range needsOf(r) {
 		if p.needs[n] += delta; p.needs[n] == 0 {
 			delete(p.needs, n)

@@ -53,6 +53,7 @@ func (w *worker) runSession(ctx context.Context) error {
 	group.Go(func() error { return s.awaitEnd(running) })
 	group.Go(func() error { return w.work(running, s) })
 	group.Go(func() error { w.ports.standInForBFD(running); return nil })
+	group.Go(func() error { w.persist(running, "the holds", w.keepHolds); return nil })
 	group.Go(func() error { w.keepShield(running); return nil })
 	if err := group.Wait(); err != nil || ctx.Err() == nil {
 		return err

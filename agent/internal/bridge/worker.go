@@ -40,15 +40,17 @@ type worker struct {
 	// hostOpen says that the switch's own Linux is not known to be kept off the adopted ports. shieldDue wakes what keeps it off.
 	hostOpen  atomic.Bool
 	shieldDue chan struct{}
+	holder    holder
 	// contested is when another program's flows were last undone.
 	contested  time.Time
-	complaints struct{ foreign, refused, uncompiled, narrow rate.Sometimes }
+	complaints struct{ foreign, refused, uncompiled, narrow, held rate.Sometimes }
 }
 
 func newWorker(c Config, d driver, file *stateFile, tickets *pipeline.Tickets, due chan struct{}) *worker {
 	w := &worker{Config: c, book: d.book, ports: d.ports, probes: d.probes, report: d.report, operator: d.operator, due: due, file: file, program: newProgram(*tickets)}
 	w.complaints.foreign.Interval, w.complaints.refused.Interval, w.complaints.uncompiled.Interval = time.Second, time.Minute, time.Minute
 	w.complaints.narrow.Interval, w.shieldDue = time.Minute, make(chan struct{}, 1)
+	w.complaints.held.Interval, w.holder.due = time.Minute, d.operator.altered
 	return w
 }
 
@@ -116,7 +118,7 @@ func (w *worker) prepare(s *session, news update, here *site, first bool) error 
 	p := w.program
 	p.sw.Tickets.LastWaypoint = cmp.Or(p.sw.Tickets.LastWaypoint, here.LastZone)
 	reissued, err := p.update(news, here.pipeline())
-	if here.Appliance {
+	if w.holder.set(&p.handed); here.Appliance {
 		w.reserveZones(here.LastZone)
 	}
 	for err == nil && len(p.fresh) > 0 {

@@ -229,6 +229,17 @@ func (w *Watch) Len() int {
 	return monitor.Len()
 }
 
+// Listed returns the bridge's flows and the names of its ports, unless it is away.
+func (w *Watch) Listed() (_ []openflow.Flow, _ Names, ok bool) {
+	w.mu.Lock()
+	monitor, names, following := w.monitor, w.names, w.following
+	w.mu.Unlock()
+	if !following {
+		return nil, nil, false
+	}
+	return monitor.Flows(), names, true
+}
+
 // Flows yields the facts, and then the flows.
 func (w *Watch) Flows() iter.Seq[*pb.Flow] {
 	w.mu.Lock()

@@ -93,6 +93,9 @@ func TestAnAdoptionThatWouldLoseASettingIsRefusedBeforeAnyChange(t *testing.T) {
 		"the mirror":                 {[]string{fmt.Sprintf(mirror, "select_src_port")}, tenant},
 		"no mirrors":                 {[]string{fmt.Sprintf(mirror, "output_port")}, twinnedLink},
 		"spanning tree":              {[]string{"ovs-vsctl set Bridge br0 rstp_enable=true"}, twinnedLink},
+		"a qdisc":                    {[]string{"tc qdisc add dev p root handle 1: htb"}, tenant},
+		"would delete":               {[]string{"tc qdisc add dev p ingress"}, twinnedLink},
+		"nomaster":                   {[]string{"ovs-vsctl del-port p", "ip link add name lan type bridge", "ip link set dev p master lan"}, tenant},
 		"no-flood":                   {[]string{"ovs-ofctl mod-port br0 p no-flood"}, twinnedLink},
 		"no-receive":                 {[]string{"ovs-ofctl mod-port br0 p no-receive"}, tenant},
 		"options:key=flow":           {[]string{"ovs-vsctl set Interface p type=vxlan options:remote_ip=192.0.2.2 options:key=flow"}, tenant},
@@ -118,6 +121,7 @@ func TestSettingsThatGoOnWorkingAreNoObstacle(t *testing.T) {
 	r := newRig(t, "east", "red", "shut")
 	r.vsctl("add-port br0 east -- set Interface east lldp:enable=true -- add-port br0 red lacp=off -- set Interface red lldp:enable=false mtu_request=1400" +
 		" -- add-port br0 site -- set Interface site type=vxlan options:remote_ip=192.0.2.2 -- add-port br0 shut -- set Interface shut external_ids:cairn-shut=true")
+	r.vsctl("set Port red qos=@q -- --id=@q create QoS type=linux-htb other-config:max-rate=1000000")
 	r.exec("ovs-ofctl mod-port br0 shut no-receive") // As an adoption that was killed leaves it.
 	r.adopt("east", twinnedLink)
 	for _, name := range []string{"red", "site", "shut"} {

@@ -35,7 +35,7 @@ func (sw Switch) Devices(ctx context.Context) (shield.Devices, error) {
 		return nil, err
 	}
 	defer host.Close()
-	return host.Devices()
+	return host.Inspect()
 }
 
 // ShieldAt is Shield for a namespace that is at hand.

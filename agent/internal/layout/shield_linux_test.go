@@ -5,6 +5,7 @@ import (
 	"net"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
@@ -20,6 +21,8 @@ type besieged struct {
 	customer *outside.Machine
 	daemon   net.PacketConn
 	sent     int
+	// flooded says that a datagram has come to the customer by the cable.
+	flooded atomic.Bool
 }
 
 func (r *rig) run(lines ...string) {
@@ -51,7 +54,11 @@ func (s *besieged) cable(lines ...string) {
 		must.Get(customer.Run(exec.CommandContext(s.Context(), "ip", "link", "set", "dev", name, "up")))
 	}
 	s.run(append(lines, "ip link set dev own up", "ip link set dev cable up")...)
-	must.Pass(s, customer.Listen(func(string, outside.Frame) {}))
+	must.Pass(s, customer.Listen(func(port string, f outside.Frame) {
+		if _, ours := f.Number(); ours && port == "cable" {
+			s.flooded.Store(true)
+		}
+	}))
 	s.customer = customer
 }
 
@@ -172,10 +179,16 @@ func TestTheSwitchsLinuxIsKeptOffAnInternalPort(t *testing.T) {
 func TestABridgeOfLinuxGetsNothingOfATappedPort(t *testing.T) {
 	s := besiege(t, "netdev")
 	send := func(f outside.Frame) { must.Pass(t, s.customer.Put("cable", f)) }
-	s.cable("ip link add name lan up type bridge", "ip link set dev cable master lan")
-	s.wantOpen("before the adoption", send)
+	s.cable()
 	s.adopt("cable", tenant)
+	s.run("ip link add name lan up type bridge", "ip link set dev cable master lan", "ip link set dev own master lan")
+	s.wantOpen("by the bridge's other member", func(f outside.Frame) { must.Pass(t, s.customer.Put("own", f)) })
 	s.wantClosed("by way of a bridge", send)
+	if s.flooded.Load() {
+		t.Error("the bridge sends its frames by the port")
+	}
+	s.run("nft delete table bridge cairn")
+	must.Await(t, "the bridge floods", func() bool { return !s.hears(send) && s.flooded.Load() })
 }
 
 func TestTheTablesAreWrittenOnlyWhenTheyAreWrong(t *testing.T) {

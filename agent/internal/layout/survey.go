@@ -20,8 +20,8 @@ const numberKey, patchKey = "cairn-number", "cairn-patch"
 var watched = map[string][]string{
 	"Open_vSwitch": {"other_config", "external_ids"},
 	"Bridge":       {"name", "ports", "datapath_type", "fail_mode", "other_config", "controller", "mirrors", "protocols", "stp_enable", "rstp_enable"},
-	"Port":         {"interfaces", "protected", "tag", "trunks", "cvlans", "vlan_mode", "other_config", "mac"},
-	"Interface":    {"name", "type", "options", "external_ids", "ofport", "ofport_request", "error", "mtu", "mtu_request", "link_resets", "bfd", "link_state", "cfm_fault", "mac_in_use"},
+	"Port":         {"interfaces", "protected", "tag", "trunks", "cvlans", "vlan_mode", "other_config", "mac", "qos"},
+	"Interface":    {"name", "type", "options", "external_ids", "ofport", "ofport_request", "error", "mtu", "mtu_request", "link_resets", "bfd", "link_state", "cfm_fault", "mac_in_use", "ingress_policing_rate", "ingress_policing_kpkts_rate"},
 }
 
 // survey is the database at one moment.

@@ -14,6 +14,13 @@ import (
 
 // vet refuses the adoptions that would lose a setting of a port, or of something that refers to it.
 func (sw Switch) vet(ctx context.Context, s *survey, uses map[string]Use) error {
+	if len(uses) == 0 {
+		return nil
+	}
+	devices, err := sw.Devices(ctx)
+	if err != nil {
+		return err
+	}
 	var around *surroundings
 	for _, name := range slices.Sorted(maps.Keys(uses)) {
 		i, exists := s.interfaces[name]
@@ -22,6 +29,10 @@ func (sw Switch) vet(ctx context.Context, s *survey, uses map[string]Use) error 
 		if use.hasTwin() && s.record.Ports[name].TwinNumber == 0 && (use.Role == Tenant || exists && i.bridge != Bridge) && s.spans(i) {
 			return fmt.Errorf("%s would take part in the spanning tree of %s by a twin, which may not pass its frames, so packets could loop; "+
 				"turn that off for the bridge, or in the port's other_config", name, s.record.Operator)
+		}
+		device, _ := devices.Named(name)
+		if !sealed && (device.Bridged || device.Bonded) {
+			return fmt.Errorf("%s is a member of a bridge or a bond of Linux; adopt that bond, or run 'ip link set dev %[1]s nomaster' first", name)
 		}
 		if !exists || sealed {
 			continue
@@ -45,7 +56,7 @@ func (sw Switch) vet(ctx context.Context, s *survey, uses map[string]Use) error 
 				return err
 			}
 		}
-		if err := around.mayMove(i, use); err != nil {
+		if err := cmp.Or(around.mayMove(i, use), s.mayMoveDevice(i, devices)); err != nil {
 			return err
 		}
 	}
@@ -63,7 +74,6 @@ type surroundings struct {
 	mirrors []ovsdb.Row
 	shown   map[openflow.PortNumber]openflow.Port
 	muffled []openflow.PortNumber
-	devices shield.Devices
 }
 
 func (sw Switch) surroundings(ctx context.Context, operator string) (_ *surroundings, err error) {
@@ -78,9 +88,6 @@ func (sw Switch) surroundings(ctx context.Context, operator string) (_ *surround
 	})
 	if err == nil {
 		around.muffled, err = sw.Daemon.Muffled(ctx, operator)
-	}
-	if err == nil {
-		around.devices, err = sw.Devices(ctx)
 	}
 	return around, err
 }
@@ -99,11 +106,21 @@ func (around *surroundings) mayMove(i attached, use Use) error {
 	if use.hasTwin() && slices.Contains(around.muffled, number) {
 		return fmt.Errorf("%s is set to no-flood or no-packet-in, which its twin would not be; undo that first, with 'ovs-ofctl mod-port', and set it on the twin", i.Name)
 	}
-	if i.ownsDevice() && i.Ofport > 0 {
-		if d, here := around.devices.Named(i.Name); !here || d.Addressed || d.Master != 0 || len(around.devices.Above(d)) > 0 {
-			return fmt.Errorf("%s is of the type %s and in use, and Open vSwitch would destroy its device, with its addresses, to move it; "+
-				"put a veth pair in its place, or delete it, add it anew and adopt it before you set it up", i.Name, i.Type)
-		}
+	return nil
+}
+
+// mayMoveDevice judges what Linux has of such a port.
+func (s *survey) mayMoveDevice(i attached, devices shield.Devices) error {
+	d, here := devices.Named(i.Name)
+	// Open vSwitch makes qdiscs for a port's own settings, and for offloading. It deletes any others when the port joins a bridge.
+	policed := i.PolicingRate+i.PolicingPackets > 0 || s.root.OtherConfig.Is("hw-offload", true)
+	switch {
+	case i.ownsDevice() && i.Ofport > 0 && (!here || d.Addressed || d.Master != 0 || len(devices.Above(d)) > 0):
+		return fmt.Errorf("%s is of the type %s and in use, and Open vSwitch would destroy its device, with its addresses, to move it; "+
+			"put a veth pair in its place, or delete it, add it anew and adopt it before you set it up", i.Name, i.Type)
+	case d.Shaped && len(i.port.QoS) == 0, d.Classified && !policed:
+		return fmt.Errorf("%s has a qdisc of tc, which Open vSwitch would delete; put its limits in the port's qos and ingress_policing_rate, "+
+			"or delete it first and add it again after", i.Name)
 	}
 	return nil
 }

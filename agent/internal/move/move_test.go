@@ -118,3 +118,19 @@ func TestAMoveLeavesNoServicesPacketsToTheOperatorsFlows(t *testing.T) {
 		t.Errorf("the service that starts at a link has %q", flows)
 	}
 }
+
+func TestARebootedSwitchIsKnownByTheOldAgentsBFD(t *testing.T) {
+	testbed.Require(t)
+	ctx, log := t.Context(), must.Get(os.Create(filepath.Join(t.TempDir(), "log")))
+	b := must.Get(testbed.NewBridge(ctx, log))
+	defer func() { must.Pass(t, errors.Join(b.Close(), log.Close())) }()
+	must.Pass(t, cmp.Or(testbed.Wire(ctx, b.Space, "east", b.Space, "far"), b.Plug(ctx, "east"), b.Configure(ctx, "set Interface east bfd:enable=true bfd:cairn=true")))
+	sw := move.Switch{Switch: layout.At(b.Folder(), "br0"), File: movefile.File{Links: []string{"east"}}}
+	if move.RefuseUnmoved(ctx, sw.Switch, must.Get(sw.Layout(ctx))) == nil {
+		t.Error("it passes for a new switch")
+	}
+	must.Pass(t, must.Get(move.Prepare(ctx, sw)).Apply(ctx))
+	if !must.Get(move.Prepare(ctx, sw)).Done {
+		t.Error("it does not count as moved")
+	}
+}

@@ -29,40 +29,43 @@ type (
 	Condition [3]any
 	// Row has the columns that are read of any table.
 	Row struct {
-		Name          string
-		Target        string
-		Type          OptionalText
-		Ofport        Optional
-		OfportRequest Optional `json:"ofport_request"`
-		Error         OptionalText
-		Options       TextMap
-		FailMode      OptionalText `json:"fail_mode"`
-		DatapathType  string       `json:"datapath_type"`
-		NextCfg       int          `json:"next_cfg"`
-		Mirrors       UUIDs
-		Protocols     Texts
-		MTU           Optional
-		MTURequest    Optional `json:"mtu_request"`
-		LinkResets    Optional `json:"link_resets"`
-		ID            UUIDs    `json:"_uuid"`
-		BFD           TextMap
-		Protected     bool
-		Status        TextMap
-		RSTPStatus    TextMap `json:"rstp_status"`
-		Controller    UUIDs
-		Ports         UUIDs
-		Interfaces    UUIDs
-		OtherConfig   TextMap      `json:"other_config"`
-		ExternalIDs   TextMap      `json:"external_ids"`
-		LinkState     OptionalText `json:"link_state"`
-		CFMFault      OptionalBool `json:"cfm_fault"`
-		MAC           OptionalText
-		MACInUse      OptionalText `json:"mac_in_use"`
-		STP           bool         `json:"stp_enable"`
-		RSTP          bool         `json:"rstp_enable"`
-		SelectSrcPort UUIDs        `json:"select_src_port"`
-		SelectDstPort UUIDs        `json:"select_dst_port"`
-		OutputPort    UUIDs        `json:"output_port"`
+		Name            string
+		Target          string
+		Type            OptionalText
+		Ofport          Optional
+		OfportRequest   Optional `json:"ofport_request"`
+		Error           OptionalText
+		Options         TextMap
+		FailMode        OptionalText `json:"fail_mode"`
+		DatapathType    string       `json:"datapath_type"`
+		NextCfg         int          `json:"next_cfg"`
+		Mirrors         UUIDs
+		Protocols       Texts
+		MTU             Optional
+		MTURequest      Optional `json:"mtu_request"`
+		LinkResets      Optional `json:"link_resets"`
+		ID              UUIDs    `json:"_uuid"`
+		BFD             TextMap
+		Protected       bool
+		Status          TextMap
+		RSTPStatus      TextMap `json:"rstp_status"`
+		Controller      UUIDs
+		Ports           UUIDs
+		Interfaces      UUIDs
+		OtherConfig     TextMap      `json:"other_config"`
+		ExternalIDs     TextMap      `json:"external_ids"`
+		LinkState       OptionalText `json:"link_state"`
+		CFMFault        OptionalBool `json:"cfm_fault"`
+		MAC             OptionalText
+		MACInUse        OptionalText `json:"mac_in_use"`
+		STP             bool         `json:"stp_enable"`
+		RSTP            bool         `json:"rstp_enable"`
+		SelectSrcPort   UUIDs        `json:"select_src_port"`
+		SelectDstPort   UUIDs        `json:"select_dst_port"`
+		OutputPort      UUIDs        `json:"output_port"`
+		QoS             UUIDs
+		PolicingRate    int `json:"ingress_policing_rate"`
+		PolicingPackets int `json:"ingress_policing_kpkts_rate"`
 		// These are only copied.
 		Tag, Trunks, CVLANs json.RawMessage
 		VLANMode            json.RawMessage `json:"vlan_mode"`

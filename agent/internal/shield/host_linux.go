@@ -81,33 +81,36 @@ func (h Host) Watch(ctx context.Context, changed func()) error {
 
 // Devices lists them.
 func (h Host) Devices() (Devices, error) {
-	conn, err := netlink.Dial(unix.NETLINK_ROUTE, &netlink.Config{NetNS: h.fd()})
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	links, err := dump(conn, unix.RTM_GETLINK, unix.AF_UNSPEC, unix.SizeofIfInfomsg)
-	if err != nil {
-		return nil, err
-	}
-	addresses, err := dump(conn, unix.RTM_GETADDR, unix.AF_UNSPEC, unix.SizeofIfAddrmsg)
-	if err != nil {
-		return nil, err
-	}
-	addressed := map[uint32]bool{}
-	for _, m := range addresses {
-		if scope := m.Data[3]; scope != unix.RT_SCOPE_LINK {
-			addressed[binary.NativeEndian.Uint32(m.Data[4:])] = true
-		}
-	}
+	links, err := h.dump(unix.RTM_GETLINK, unix.AF_UNSPEC, unix.SizeofIfInfomsg)
 	all := make(Devices, len(links))
-	for i, m := range links {
-		if all[i], err = parseDevice(m.Data); err != nil {
-			return nil, err
-		}
-		all[i].Addressed = addressed[all[i].Index]
+	for i := 0; i < len(links) && err == nil; i++ {
+		all[i], err = parseDevice(links[i].Data)
 	}
-	return all, nil
+	return all, err
+}
+
+// Inspect is Devices, with what they have of addresses and qdiscs.
+func (h Host) Inspect() (Devices, error) {
+	const scopeAt, indexAt, handleAt, parentAt, tcHeaderSize, root, ingress = 3, 4, 8, 12, 20, 0xffff_ffff, 0xffff_fff1
+	all, noDevices := h.Devices()
+	addresses, noAddresses := h.dump(unix.RTM_GETADDR, unix.AF_UNSPEC, unix.SizeofIfAddrmsg)
+	qdiscs, noQdiscs := h.dump(unix.RTM_GETQDISC, unix.AF_UNSPEC, tcHeaderSize)
+	word := func(m netlink.Message, at int) uint32 { return binary.NativeEndian.Uint32(m.Data[at:]) }
+	addressed, hooked := map[uint32]bool{}, map[[2]uint32]bool{}
+	for _, m := range addresses {
+		if m.Data[scopeAt] != unix.RT_SCOPE_LINK {
+			addressed[word(m, indexAt)] = true
+		}
+	}
+	for _, m := range qdiscs {
+		if word(m, handleAt) != 0 { // The kernel's own have none.
+			hooked[[2]uint32{word(m, indexAt), word(m, parentAt)}] = true
+		}
+	}
+	for i, d := range all {
+		all[i].Addressed, all[i].Shaped, all[i].Classified = addressed[d.Index], hooked[[2]uint32{d.Index, root}], hooked[[2]uint32{d.Index, ingress}]
+	}
+	return all, errors.Join(noDevices, noAddresses, noQdiscs)
 }
 
 // forgetAdvertised deletes the routes that routers have advertised on some devices, before those were closed. They would swallow
@@ -118,7 +121,7 @@ func (h Host) forgetAdvertised(closed Devices) error {
 		return err
 	}
 	defer conn.Close()
-	routes, err := dump(conn, unix.RTM_GETROUTE, unix.AF_INET6, unix.SizeofRtMsg)
+	routes, err := h.dump(unix.RTM_GETROUTE, unix.AF_INET6, unix.SizeofRtMsg)
 	for _, m := range routes {
 		list, malformed := netlink.NewAttributeDecoder(m.Data[unix.SizeofRtMsg:])
 		if malformed != nil {
@@ -146,7 +149,12 @@ func (h Host) forgetAdvertised(closed Devices) error {
 }
 
 // dump asks again if a change came between the parts of the answer, which may then lack something.
-func dump(conn *netlink.Conn, kind netlink.HeaderType, family byte, headerSize int) ([]netlink.Message, error) {
+func (h Host) dump(kind netlink.HeaderType, family byte, headerSize int) ([]netlink.Message, error) {
+	conn, err := netlink.Dial(unix.NETLINK_ROUTE, &netlink.Config{NetNS: h.fd()})
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
 	header := append([]byte{family}, make([]byte, headerSize-1)...)
 	for {
 		all, err := conn.Execute(netlink.Message{Header: netlink.Header{Type: kind, Flags: netlink.Request | netlink.Dump}, Data: header})
@@ -193,6 +201,7 @@ func parseDevice(message []byte) (d Device, _ error) {
 	}
 	d.Index = binary.NativeEndian.Uint32(message[4:])
 	d.Bonded = info[unix.IFLA_INFO_SLAVE_KIND] == "bond" || info[unix.IFLA_INFO_SLAVE_KIND] == "team"
+	d.Bridged = info[unix.IFLA_INFO_SLAVE_KIND] == "bridge"
 	switch info[unix.IFLA_INFO_KIND] { // Other kinds, such as veth, mean something else by their link.
 	case "vlan", "macvlan", "macvtap", "ipvlan", "ipvtap", "macsec":
 		if !linksElsewhere {

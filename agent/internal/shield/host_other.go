@@ -23,5 +23,8 @@ func (Host) Watch(context.Context, func()) error { return errors.ErrUnsupported 
 // Devices fails.
 func (Host) Devices() (Devices, error) { return nil, errors.ErrUnsupported }
 
+// Inspect fails.
+func (Host) Inspect() (Devices, error) { return nil, errors.ErrUnsupported }
+
 // Raise fails.
 func (Host) Raise(func() (Ports, error)) error { return errors.ErrUnsupported }

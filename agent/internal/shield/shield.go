@@ -1,12 +1,13 @@
 // Package shield keeps the switch's own Linux off the devices of adopted ports.
 //
 // In user space Open vSwitch only taps a device, and Linux gets each frame too. On the kernel's datapath it gets them while the
-// device is in no bridge, as at a boot. So Cairn has three tables of nftables, each named cairn:
+// device is in no bridge, as at a boot. So Cairn has four tables of nftables, each named cairn:
 //
 //	inet, arp   drop what Linux would take from a port or send to it. They go by name, so they hold for a device that comes later,
 //	            and they come after the kernel's datapath has taken its frames.
 //	netdev      drops every frame of a tapped device once Open vSwitch has its copy. That covers other protocols, and a bridge or
 //	            a macvlan on the device. It would starve the kernel's datapath, and older kernels drop a chain with its device.
+//	bridge      drops what a bridge of Linux would send by a tapped device.
 package shield
 
 import (
@@ -31,10 +32,11 @@ type Device struct {
 	Aliases []string
 	// Lower is the index of the device that it is built on, as a VLAN is. Master is that of the bond or bridge that takes its frames.
 	Lower, Master uint32
-	// Bonded says that its master is a bond.
-	Bonded bool
-	// Addressed says that it has an IP address which is not link-local.
-	Addressed bool
+	// Bonded says that its master is a bond, and Bridged that it is a bridge of Linux.
+	Bonded, Bridged bool
+	// Only [Host.Inspect] sets these. Addressed says that it has an IP address which is not link-local, Shaped that a program has
+	// given it a root qdisc, and Classified one for what comes in.
+	Addressed, Shaped, Classified bool
 }
 
 // Devices has all of one namespace.

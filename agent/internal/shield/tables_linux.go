@@ -42,26 +42,32 @@ type tables map[nftables.TableFamily]table
 func (d Device) chainName() string { return fmt.Sprint("device", d.Index) }
 
 func (d drops) tables() tables {
+	drop := func(hook nftables.ChainHook, key expr.MetaKey, set string) chain {
+		return chain{hook, priority, nftables.ChainPolicyAccept, [][]expr.Any{{
+			&expr.Meta{Key: key, Register: 1}, &expr.Lookup{SourceRegister: 1, SetName: set}, &expr.Verdict{Kind: expr.VerdictDrop},
+		}}}
+	}
 	byName := func(in, out nftables.ChainHook) table {
-		drop := func(hook nftables.ChainHook, key expr.MetaKey, set string) chain {
-			return chain{hook, priority, nftables.ChainPolicyAccept, [][]expr.Any{{
-				&expr.Meta{Key: key, Register: 1}, &expr.Lookup{SourceRegister: 1, SetName: set}, &expr.Verdict{Kind: expr.VerdictDrop},
-			}}}
-		}
 		return table{
 			chains: map[string]chain{"taken": drop(in, expr.MetaKeyIIFNAME, "sources"), "sent": drop(out, expr.MetaKeyOIFNAME, "destinations")},
 			sets:   map[string][]string{"sources": d.from, "destinations": d.to},
 		}
 	}
 	tapped := table{chains: map[string]chain{}, sets: map[string][]string{}}
+	var names []string
 	for _, device := range d.tapped {
+		names = append(names, device.Name)
 		tapped.chains[device.chainName()] = chain{hook: unix.NF_NETDEV_INGRESS, priority: priority, policy: nftables.ChainPolicyDrop}
 	}
-	const arpIn, arpOut = 0, 1
+	slices.Sort(names)
+	const arpIn, arpOut, bridgeOut = 0, 1, 4
 	return tables{
 		nftables.TableFamilyINet:   byName(unix.NF_INET_PRE_ROUTING, unix.NF_INET_POST_ROUTING),
 		nftables.TableFamilyARP:    byName(arpIn, arpOut),
 		nftables.TableFamilyNetdev: tapped,
+		nftables.TableFamilyBridge: {
+			chains: map[string]chain{"sent": drop(bridgeOut, expr.MetaKeyOIFNAME, "destinations")}, sets: map[string][]string{"destinations": names},
+		},
 	}
 }
 
