@@ -72,6 +72,11 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Forwarding
 
+- [shielding-the-host](shielding-the-host.md): Tables of nftables keep the switch's Linux off adopted ports.
+- [pace-without-a-calm](pace-without-a-calm.md): The storm that never settled, and rounds that make up for skipped ones.
+- [lines-at-filters](lines-at-filters.md): How filters and appliances judge a line whose frames must stay as they are.
+- [carrying-settings](carrying-settings.md): An adoption works from a list of every column, and refuses the rest.
+- [a-right-to-room](a-right-to-room.md): A record in the view, named states, and three designs for who came last.
 - [service-paths](service-paths.md): Ranked labels rule out loops, and a repair is a detour.
 - [acknowledged-sweeps](acknowledged-sweeps.md): Old rules go on evidence.
 - [pacing-paths](pacing-paths.md): What a round works on, and the figures with 100,000 services.
@@ -148,6 +153,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Applications and tenants
 
+- [taking-turns-with-a-key](taking-turns-with-a-key.md): No write leaps, and a holder of a shared key asks a busy one for a turn.
+- [commands-that-stand](commands-that-stand.md): Each command's verdict on late writes and on what it destroys.
 - [ethernet-lines](ethernet-lines.md): How a write says "line" with no new field, and two directions on one path.
 - [bandwidth](bandwidth.md): Admission with no memory: a refusal is a rule in the view.
 - [service-ping](service-ping.md): Probes by NSH's OAM bit, and why a liar cannot hide a loss.
@@ -245,6 +252,12 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Trials and reviews
 
+- [trial-of-the-edges](trial-of-the-edges.md): The fixes of ports and filters, tried with real packets.
+- [trial-of-the-commands-fixes](trial-of-the-commands-fixes.md): The fixes of commands and shared keys, tried by a new tester.
+- [trial-of-packets-and-power-cuts](trial-of-packets-and-power-cuts.md): Real packets through power cuts, and on the kernel's datapath.
+- [trial-of-long-outages](trial-of-long-outages.md): Outages of minutes, and nine controllers.
+- [second-reading-of-the-ninth-release](second-reading-of-the-ninth-release.md): A verdict on each test that the fixes changed.
+- [second-reading-of-the-gate](second-reading-of-the-gate.md): A verdict on each rule of the stricter gate.
 - [leads-without-tests](leads-without-tests.md): Bugs that are known or suspected, and have no test yet.
 - [trial-of-mirrors-and-chores](trial-of-mirrors-and-chores.md): The operator's chores on nine controllers, and a mirror's limits for readers.
 - [second-reading-of-the-speed-work](second-reading-of-the-speed-work.md): Which tests became weaker, and what an independent test of the new protocol found.
@@ -300,3 +313,5 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 | [block-cost](block-cost.md), [highest-rate](highest-rate.md), [collector-threads](collector-threads.md) | The tuning of Go's runtime | [runtime](runtime.md) |
 
 Wherever a file speaks of a pardon's nonce, [pardon-by-new-key](pardon-by-new-key.md) supersedes it.
+| [early-receipts](early-receipts.md) | That every receipt comes early | [one-meaning-of-saved](one-meaning-of-saved.md) |
+| [ci-queue](ci-queue.md) | What is played again | [strict-gate](strict-gate.md) |
