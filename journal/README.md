@@ -311,7 +311,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 | [route-search](route-search.md) | All | [route-bounds](route-bounds.md) |
 | [kept-blocks](kept-blocks.md) | Leaping over a gap for good | [filling-gaps](filling-gaps.md) |
 | [block-cost](block-cost.md), [highest-rate](highest-rate.md), [collector-threads](collector-threads.md) | The tuning of Go's runtime | [runtime](runtime.md) |
-
-Wherever a file speaks of a pardon's nonce, [pardon-by-new-key](pardon-by-new-key.md) supersedes it.
 | [early-receipts](early-receipts.md) | That every receipt comes early | [one-meaning-of-saved](one-meaning-of-saved.md) |
 | [ci-queue](ci-queue.md) | What is played again | [strict-gate](strict-gate.md) |
+
+Wherever a file speaks of a pardon's nonce, [pardon-by-new-key](pardon-by-new-key.md) supersedes it.
