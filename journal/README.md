@@ -72,6 +72,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Forwarding
 
+- [holding-a-lost-hand-over](holding-a-lost-hand-over.md): The agent drops a routed prefix in the operator's bridge while no flow can hand it over.
 - [shielding-the-host](shielding-the-host.md): Tables of nftables keep the switch's Linux off adopted ports.
 - [pace-without-a-calm](pace-without-a-calm.md): The storm that never settled, and rounds that make up for skipped ones.
 - [lines-at-filters](lines-at-filters.md): How filters and appliances judge a line whose frames must stay as they are.

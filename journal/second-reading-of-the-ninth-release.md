@@ -17,3 +17,7 @@ The lead, a model who wrote none of these changes, read every line that they too
 | The filters of `lab/ovs/trial` | They pass a second tag by name. | As strict for what they carry. They had relied on the leak, whose drop has a test of its own. An operator's filter needs the same rule: the changelog says so. |
 | The judge of `lab/ovs/trial` | A frame of an earlier step is judged again. | Stricter, though it accepts any way of the trial before too. |
 | The judge of `lab/ovs/storm` | A priority tag counts as none. Odd seeds have lines. | Follows the fix. **Those seeds send at most two tags,** where they sent three. |
+| `TestNoHoldMakesWayForAnother`, `TestTheConsoleOfAMirrorWithNoVersion` | A mirror has no readers without a key, and a mirror with no version knows no key, so it serves no page. | Follows the fix. The lines that went tested a mode that is gone. |
+| The helper of `vfs`'s tests | It reads the file first, since only bytes that were seen are compared. | As strict for what a controller uses. A seeded test of 60 histories is new. |
+| `TestSimulationsAndPreviewsName…` | Only two named seeds may be wrong, where any six were. | Stricter. |
+| The excuse for a late shut, in `paths` | The lost packet must have met the shut link. | Stricter. |
