@@ -11,6 +11,6 @@ With four, on three saturated cores, the nine were not all fresh once in two min
 
 **Cause.** `Mesh.SetRoster` dials the members of a roster that lacks the controller itself. `Mesh.connect` tries again 50 ms after any failure, also after the answer that the peer does not know the caller.
 
-**Open.** Let the pause double, up to some seconds, after `errUnknown`, and start it afresh in each epoch. A controller that is no member could keep no peers at all, and leave its news to meetings.
+**Fix.** A controller whose own roster lacks it waits a second after that answer. A member that a peer has yet to hear of still calls again at once.
 
-**Test.** `lab/cases/outages/removed-controller-keeps-calling`.
+**Test.** `TestARemovedControllerCallsSeldom`, and `lab/cases/outages/removed-controller-keeps-calling`.

@@ -24,6 +24,8 @@ const (
 	handshakeLimit = 3 * time.Second
 	// refusedPause is the wait after an attempt that failed outright, as when the peer is starting.
 	refusedPause = 50 * time.Millisecond
+	// outsiderPause is the wait once both sides know that the caller is no member. Each such call counts as bad input.
+	outsiderPause = time.Second
 	// quietFor keeps a short outage out of the log.
 	quietFor = 2 * time.Second
 )
@@ -83,7 +85,9 @@ func (m *Mesh) connect(p *peer, channel Channel) *tls.Conn {
 			}
 			return conn
 		case err := <-failed:
-			next.Reset(refusedPause)
+			if next.Reset(refusedPause); errors.Is(err, errUnknown) && m.config.Lineage().Roster().Member(m.config.Self) == nil {
+				next.Reset(outsiderPause)
+			}
 			if !logged && time.Since(began) > quietFor {
 				logged = true
 				m.config.Log.Warn("cannot reach a peer", "peer", p.name, "address", p.address, "error", err)

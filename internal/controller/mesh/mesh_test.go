@@ -507,3 +507,21 @@ func TestAPeerWithAnotherProtocolIsNamed(t *testing.T) {
 	defer m.Close()
 	until(t, func() bool { return m.Links()[0].OtherProtocol == transport.Protocol })
 }
+
+func TestARemovedControllerCallsSeldom(t *testing.T) {
+	roster, nodes, identities := start(t, 1)
+	without := &cert.Roster{Members: roster.Members[:3]}
+	nodes[0].SetRoster(without)
+	began := time.Now()
+	removed := New(Config{
+		Self: 4, Identity: identities[3], Dial: nodes[3].host.Dial, Arrived: func() {},
+		Log: slog.New(slog.DiscardHandler), Lineage: func() *cert.Lineage { return cert.NewLineage(without) },
+	}, without)
+	defer removed.Close()
+	for range 6 { // A slow machine may have a few attempts under way at once.
+		nodes[0].awaitOffence(t, errStranger.Error())
+	}
+	if took := time.Since(began); took < answeredPause {
+		t.Errorf("it called six times in %v", took)
+	}
+}
