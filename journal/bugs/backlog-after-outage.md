@@ -84,3 +84,5 @@ So no saving of messages can meet the promise there, and cores four times as fas
 
 **Since [quiet-crowds](../quiet-crowds.md)** the simulator drains 12,000 switches in 1.1 s, from 2.1 and 3.8. The national network on real machines still takes about 10 s.
 [socket-queues](../socket-queues.md) says where it waits.
+
+**A quiet crowd brought three waits back,** which [draining-a-backlog](../draining-a-backlog.md) removes. What is left is work again, so this stays open.

@@ -11,7 +11,7 @@
 **Rules that I did not build.** To stop at a count of uncertified cuts would depose an honest leader whenever one block is slow to apply, since voters want a cut every 100 ms.
 To stop while the last cut lacks five acks misses controllers that ack and do not vote, as one does that waits to be vouched for. The test has that case too.
 
-**What is left.** Liars who say that they vote, and do not, still let the cuts pile up while fewer than five honest controllers are connected. So does a leader of 17bc9f12.
+**What is left,** by reading. Liars who say that they vote, and do not, still let the cuts pile up while fewer than five honest controllers are connected. So does a leader of 17bc9f12.
 
 **Test.** `TestALeaderPilesUpNoBlocksWhileItHasNoQuorum`: after 20 s it counted 405 and 403 blocks, and allows 40.
 

@@ -13,3 +13,4 @@ It matters more now that [receipts wait for five disks](../one-meaning-of-saved.
 No vote changes, and the models already let a controller apply any commit certificate.
 
 **Test.** `TestAVoterThatIsAlwaysABlockBehindMakesBlocksFinal` in internal/replica/consensus.
+A campaign of 2,500 schedules from seed 7,100,000, on 0fd1e96e, had no failure.
