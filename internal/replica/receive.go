@@ -40,7 +40,9 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 		r.onPing(from, k.Ping)
 		return nil
 	case *pb.PeerMessage_Pong:
-		r.peers.onPong(from, p, k.Pong)
+		if r.peers.onPong(from, p, k.Pong); p.Trip > 0 {
+			r.catchingUp.follower.Measured(from, p.Trip)
+		}
 		return nil
 	case *pb.PeerMessage_Stored:
 		p.stored = durable.Place{Epoch: k.Stored.GetEpoch(), Height: k.Stored.GetHeight()}

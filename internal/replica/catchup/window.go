@@ -1,6 +1,10 @@
 package catchup
 
-import "time"
+import (
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
 
 const (
 	// fullWindow is the most that one peer is asked for at a time. It fills 600 Mbit/s over a round trip of 25 ms.
@@ -8,11 +12,11 @@ const (
 	// leastWindow takes 13 ms of the narrowest link that the manual allows. A piece is asked for whatever the window.
 	leastWindow = requestBytes / 4
 	// queueTarget is how much longer than a peer's quickest answer another may take. More shows a queue on the way.
-	queueTarget = 30 * time.Millisecond
+	queueTarget = 20 * time.Millisecond
 	// A peer that makes a queue with a single piece rests for restFactor times that queue, up to longestRest. So a few
 	// such peers, each serving two followers, leave their link idle now and then.
 	restFactor, longestRest = 4, time.Second
-	// It rests for that long at once if the follower's own site has meanwhile sent minorShare times as much.
+	// One whose window is under half open rests for that long at once, if the follower's own site has meanwhile sent minorShare times as much.
 	minorShare = 4
 	// turnLimit is how long a request to a narrow peer keeps the others at its site waiting.
 	turnLimit = 2 * hedgeAfter
@@ -26,7 +30,7 @@ type window struct {
 	bytes int
 	// remote is set for a peer at another site.
 	remote bool
-	// quickest is the shortest time that an answer has taken, or 0.
+	// quickest is the shortest time that an answer or a ping has taken, or 0.
 	quickest time.Duration
 }
 
@@ -54,24 +58,38 @@ func (f *Follower) turnAt(p *peer) (at time.Time) {
 	return at
 }
 
+// Measured gives a round trip to a peer. The first answers may all be slow, as the connections are new.
+func (f *Follower) Measured(id ident.Member, roundTrip time.Duration) {
+	for _, p := range f.peers {
+		if p.id == id {
+			p.window.measured(roundTrip)
+		}
+	}
+}
+
+func (w *window) measured(took time.Duration) {
+	if w.quickest == 0 || took < w.quickest {
+		w.quickest = took
+	}
+}
+
 // answered takes an answer, and how many bytes the follower's own site sent while it was awaited. It returns how long the peer should rest.
 func (w *window) answered(size, local int, took time.Duration) (rest time.Duration) {
 	if !w.remote {
 		return 0
 	}
-	if w.quickest == 0 || took < w.quickest {
-		w.quickest = took
-	}
+	w.measured(took)
 	queue := took - w.quickest
 	if queue <= queueTarget {
 		w.bytes = min(w.bytes+size, fullWindow)
 		return 0
 	}
+	if size >= leastWindow && local >= minorShare*size && w.bytes < fullWindow/2 {
+		w.bytes = leastWindow
+		return longestRest
+	}
 	if w.bytes = max(w.bytes-size/2, leastWindow); w.bytes >= requestBytes {
 		return 0
-	}
-	if size >= leastWindow && local >= minorShare*size {
-		return longestRest
 	}
 	return min(restFactor*queue*time.Duration(min(size, requestBytes))/requestBytes, longestRest)
 }
