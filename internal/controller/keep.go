@@ -14,7 +14,7 @@ import (
 
 func (c *controller) newKeeper() *keeper.Keeper {
 	return keeper.New(keeper.Config{
-		Blocks: c.blocks, Ring: c.ring, Offence: c.tally.record, Log: c.log,
+		Self: c.signer.ID, Blocks: c.blocks, Ring: c.ring, Offence: c.tally.record, Log: c.log,
 		Free: func() (int64, error) {
 			var disk syscall.Statfs_t
 			err := syscall.Statfs(c.config.DataDir, &disk)

@@ -15,6 +15,9 @@ import (
 const (
 	// fillRate is in bytes a second. The blocks share the links between sites with the commits.
 	fillRate = 4 << 20
+	// remoteRun is what a peer at another site is asked for at a time, since votes wait behind it. Such runs are not ample,
+	// so a peer at this site that has the blocks soon gets every turn.
+	remoteRun = 192 << 10
 	// The gaps are looked for every lookEvery. One that nobody can fill is asked for less and less often, down to once in askEvery.
 	lookEvery, askEvery = 250 * time.Millisecond, 5 * time.Second
 )
@@ -60,8 +63,13 @@ func (k *Keeper) fill(ctx context.Context) error {
 
 // sources returns whom to ask for a gap. Archives are asked only on each other's behalf, since they hold far more than is worth keeping here.
 func (k *Keeper) sources(ctx context.Context, gap backfill.Span, archives bool) (sources []backfill.Source) {
+	roster := k.Ring.Lineage().Roster()
 	for peer, l := range k.meet(ctx) {
-		sources = append(sources, l.source(func(m *pb.KeptMessage) { k.Send(peer, m) }))
+		source := l.source(func(m *pb.KeptMessage) { k.Send(peer, m) })
+		if self, other := roster.Member(k.Self), roster.Member(peer); self != nil && other != nil && self.Site != other.Site {
+			source.RunSize = remoteRun
+		}
+		sources = append(sources, source)
 	}
 	return append(sources, k.calling(func(a *archive) bool {
 		return archives && len(backfill.Spans{gap}.Minus(backfill.Lacks(a.claim.ArchiveClaim, k.Ring.Lineage()))) > 0

@@ -37,6 +37,7 @@ const (
 
 // Config is what a keeper needs.
 type Config struct {
+	Self   ident.Member
 	Blocks *blocklog.Log
 	Ring   *versions.Ring
 	// Free returns the free bytes of the disk that holds the blocks.

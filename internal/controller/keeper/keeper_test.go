@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"slices"
@@ -167,6 +168,31 @@ func TestAControllerFillsItsGapsFromWhoeverHasEachPart(t *testing.T) {
 		w.run(t, func() {})
 		if missing, _ := w.keepers[1].Blocks.Missing(backfill.Extents(w.Lineage)); !slices.Equal(missing, backfill.Spans{{Epoch: 1, Last: 1}}) || w.offences.Load() == 0 {
 			t.Errorf("only the first block is lost, and it lacks %v, after %d offences", missing, w.offences.Load())
+		}
+	})
+}
+
+func TestAPeerAtAnotherSiteSendsAGapInShortRuns(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		var blocks []catchup.Kept
+		for range 40 {
+			step := w.Next(4, 300)
+			blocks = append(blocks, catchup.Keep(step.Head.Finals([]*pb.Block{step.Block}))...)
+		}
+		k, far := w.keepers[1], must.Get(blocklog.Open(memfs.New(), ".", w.Plan.Cluster(), 1<<30))
+		k.Self = 1
+		k.Blocks.Add(blocks[len(blocks)-1:])
+		far.Add(blocks)
+		must.Pass(t, errors.Join(k.Blocks.Flush(), far.Flush()))
+		k.Peers, w.keepers = func() []cert.Member { return w.Lineage.Roster().Members[liar-1 : liar] }, map[ident.Member]*Keeper{1: k}
+		var longest, total int
+		w.liar = func(r *pb.CatchupRequest) *pb.CatchupReply {
+			reply := must.Get(far.Answer(r, w.Head.Place()))
+			longest, total = max(longest, reply.SizeVT()), total+reply.SizeVT()
+			return reply
+		}
+		if w.run(t, func() {}); longest > 2*remoteRun || total < 3*remoteRun {
+			t.Errorf("the longest run had %d bytes of %d", longest, total)
 		}
 	})
 }

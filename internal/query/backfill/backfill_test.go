@@ -56,7 +56,7 @@ func TestWhatARecoveryGaveUpIsNoGap(t *testing.T) {
 
 // serving answers with one block at a time, and a certificate only for every third.
 func serving(name string, steps []chain.Step, alter func(*pb.CertifiedRun)) Source {
-	return Source{name, func(_ context.Context, r *pb.CatchupRequest) (*pb.CatchupReply, error) {
+	return Source{Name: name, Ask: func(_ context.Context, r *pb.CatchupRequest) (*pb.CatchupReply, error) {
 		run := &pb.CertifiedRun{Blocks: []*pb.Block{steps[r.Height].Block}}
 		if r.Height%3 == 2 {
 			run.Certificate = steps[r.Height].Head.Certificate
@@ -79,8 +79,8 @@ func TestOnlyProvenBlocksFillAGap(t *testing.T) {
 		var caught []string
 		f := Fetcher{Caught: func(name string, _ error) { caught = append(caught, name) }}
 		sources := []Source{
-			{"down", func(context.Context, *pb.CatchupRequest) (*pb.CatchupReply, error) { return nil, errors.New("refused") }},
-			{"silent", func(ctx context.Context, _ *pb.CatchupRequest) (*pb.CatchupReply, error) {
+			{Name: "down", Ask: func(context.Context, *pb.CatchupRequest) (*pb.CatchupReply, error) { return nil, errors.New("refused") }},
+			{Name: "silent", Ask: func(ctx context.Context, _ *pb.CatchupRequest) (*pb.CatchupReply, error) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}},

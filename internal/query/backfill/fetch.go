@@ -25,7 +25,9 @@ const (
 // Source is a controller or an archive. It gets one request at a time.
 type Source struct {
 	Name string
-	Ask  func(context.Context, *pb.CatchupRequest) (*pb.CatchupReply, error)
+	// RunSize, unless 0, is about how many bytes it is asked for at a time.
+	RunSize uint64
+	Ask     func(context.Context, *pb.CatchupRequest) (*pb.CatchupReply, error)
 }
 
 // Fetcher remembers which sources are worth asking. It is for one goroutine.
@@ -130,7 +132,7 @@ func (s Source) run(ctx context.Context, l *cert.Lineage, gap Span, skip bool) o
 	ctx, cancel := context.WithTimeout(ctx, 6*askTimeout)
 	defer cancel()
 	for at := gap.Start(); o.run == nil && o.lie == nil; at.Height = c.last.Height {
-		request := &pb.RunRequest{InParts: true, Skip: skip && c.blocks == nil}
+		request := &pb.RunRequest{InParts: true, Skip: skip && c.blocks == nil, Size: s.RunSize}
 		part, err := s.ask(ctx, &pb.CatchupRequest{Epoch: at.Epoch, Height: at.Height, Kind: &pb.CatchupRequest_Run{Run: request}})
 		if o.failure = err; len(part.GetBlocks()) == 0 {
 			break

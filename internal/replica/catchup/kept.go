@@ -62,8 +62,8 @@ func RunAfter(at durable.Place, blocks iter.Seq[Kept]) Run {
 	return run[:cmp.Or(certified, len(run))]
 }
 
-// upTo ends the run at the first certificate past a size, unless that is 0.
-func (r Run) upTo(size uint64) Run {
+// UpTo ends the run at the first certificate past a size, unless that is 0.
+func (r Run) UpTo(size uint64) Run {
 	var sum uint64
 	for i := range r {
 		if sum += uint64(r[i].size()); size > 0 && sum >= size && len(r[i].Certificate) > 0 {

@@ -150,7 +150,7 @@ func (s *Server) Serve(now time.Time, from ident.Member, r *pb.CatchupRequest) f
 	}
 	switch k := r.GetKind().(type) {
 	case *pb.CatchupRequest_Run:
-		if run := s.run(durable.Place{Epoch: r.Epoch, Height: r.Height}, k.Run.GetLimit()).upTo(k.Run.GetSize()); run.Answers(k.Run) {
+		if run := s.run(durable.Place{Epoch: r.Epoch, Height: r.Height}, k.Run.GetLimit()).UpTo(k.Run.GetSize()); run.Answers(k.Run) {
 			allowed.ReserveN(now, int(run.size()/requestBytes))
 			return func() *pb.CatchupReply { return run.Reply(reply.Id) }
 		}

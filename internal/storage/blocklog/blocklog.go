@@ -185,7 +185,7 @@ func (l *Log) Answer(request *pb.CatchupRequest, last durable.Place) (*pb.Catchu
 				at = start
 			}
 			run, err := l.After(at, last)
-			if !run.Answers(request.GetRun()) {
+			if run = run.UpTo(request.GetRun().GetSize()); !run.Answers(request.GetRun()) {
 				return nil, err
 			}
 			return run.Reply(request.Id), nil
