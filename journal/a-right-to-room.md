@@ -43,6 +43,12 @@ The model test is `TestRoomIsHeldByThoseThatAPlainModelNames`. It mixes orders, 
 - Of 500 fresh seeds of the old property test, two failed since its judge did not know that an unlowered policer keeps its room. The judge now counts that. The model test passed 600 fresh seeds, and the three tests of mixtures 70.
 - The old property test found that a service which overbooks beside a path that is down never said `not_raised`.
 
+A tester (a model) then found three faults in the first version that landed, on real programs:
+
+- A working follower with other waypoints than its leader was taken for one that a failure had parted, and overbooked. An upgrade or a new reverse then stopped an old service. It now stays where it is (`TestANewReverseOverbooksNothing`).
+- The record's hops were read from a new first switch, and that switch's first boot made the service lenient. Another first switch now empties the paths (`TestANewIngressThatBootsOverbooksNothing`).
+- A review took a link that had returned before the service that overbooked could. I had thought that rare. Those services now move in every round that reviews (`TestALinkThatReturnsGoesToNoServiceThatOnlyGainsByIt`).
+
 ## Two releases side by side
 
 `internal/controller/paths/testdata/mixed.sh` takes the deriver of 17bc9f12 from the history. In each round each switch gets either release's decision, which is a worse mixture than f+1 signatures allow.

@@ -6,7 +6,7 @@
 
 **Cause.** The leader chose its waypoints for the followers' constraints, and not for their bandwidths. A follower that found no room there took its own route.
 
-**Fix.** The leader tries each follower beside itself, and takes waypoints with room for all. It leaves no working follower for want of room. A follower with no room at the leader's waypoints waits, or after a failure overbooks.
+**Fix.** The leader tries each follower beside itself, and takes waypoints with room for all. It leaves no working follower for want of room. A follower with no room at the leader's waypoints waits, or stays where it is. Only a broken one overbooks.
 
 **Tests.** `TestBothDirectionsTakeTheFirewallThatHasRoomForBoth`, `TestADirectionWaitsSoonerThanTakeAnotherFirewall` and `TestBothDirectionsLeaveAnOverbookedFirewallTogether`.
 

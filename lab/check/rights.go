@@ -25,7 +25,10 @@ func (m *model) keepRight(was, is *pb.PlanService) {
 	if assign(b, b.rights, was.GetId(), right{}, false); m.rules < rightRules || is.GetId() == 0 || is.Bandwidth == 0 {
 		return
 	}
-	if r.first = uint64(is.From); !known {
+	if r.first != uint64(is.From) {
+		r.first, r.path, r.former, r.overbooks = uint64(is.From), "", "", 0
+	}
+	if !known {
 		r.rank = m.rankOf(uint64(is.Id))
 	}
 	assign(b, b.rights, is.Id, r, true)

@@ -55,7 +55,7 @@ func TestCheckerAndViewAgreeOnRightsBeforeAndAfterFinalizing(t *testing.T) {
 			d.commit(own(i))
 		}
 		n := rng.IntN(5)
-		o := viewtest.Put(fmt.Sprint(n), fmt.Sprintf("10.%d.0.0/16%s", n, []string{"", " 10M", " 30M", " 30M"}[rng.IntN(4)]), d.Plan.Switch(0).Name, d.Plan.Switch(ident.Switch(1+rng.IntN(2))).Name)
+		o := viewtest.Put(fmt.Sprint(n), fmt.Sprintf("10.%d.0.0/16%s", n, []string{"", " 10M", " 30M", " 30M"}[rng.IntN(4)]), d.Plan.Switch(ident.Switch(rng.IntN(8)/7)).Name, d.Plan.Switch(ident.Switch(1+rng.IntN(2))).Name)
 		if rng.IntN(8) == 0 {
 			o = viewtest.Remove(fmt.Sprint(n))
 		}

@@ -97,7 +97,7 @@ func (w *work) admit(in intake) {
 		}
 	}
 	woken, first, group, sample := w.retries(&in, len(asking) > 0 || w.sheds())
-	if !w.Resumed && (w.sheds() || len(asking)+len(woken) > 0) {
+	if !w.Resumed && (w.ticks() > 0 || len(asking) > 0) { // A review, which follows, could take their room too.
 		w.reclaim()
 		w.shed()
 	}

@@ -33,7 +33,7 @@ func (w *work) rebooted(s *service) bool {
 	switch {
 	case s.state == room.Returning:
 		right, _ := w.View.Right(s.ID)
-		return w.justBooted(s.From) && max(right.Admitted, right.Moved) < w.ForwardsSince(s.From)
+		return right.Path != "" && w.justBooted(s.From) && max(right.Admitted, right.Moved) < w.ForwardsSince(s.From)
 	case s.state == room.Starting:
 		return w.justBooted(s.From) && older(s.From)
 	case !s.state.Entered() || s.whole:
@@ -57,10 +57,10 @@ func crosses(claims []claim, lane fabric.Lane) bool {
 	return slices.ContainsFunc(claims, func(c claim) bool { return c.lane == lane })
 }
 
-// formerLanes returns the test for those in which a returning service had room, or nil if it overbooked. Past a waypoint they may be any.
+// formerLanes returns the test for those in which a returning service had room, or nil if it overbooked or has another first switch. Past a waypoint they may be any.
 func (x *index) formerLanes(s *service) func(fabric.Lane) bool {
 	right, _ := x.View().Right(s.ID)
-	if right.Overbooks {
+	if right.Overbooks || right.Path == "" {
 		return nil
 	}
 	first := x.firstLeg(s, right.Path, s.granted)

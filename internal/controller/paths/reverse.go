@@ -143,10 +143,9 @@ func (w *work) following(b *book, ban diverse.Ban) (route.Route, bool) {
 		}
 	}
 	if own := w.demandFor(b.Terms); own != nil && !own.Lenient {
-		// Another waypoint would have room, and would drop the answers. So it waits or stays. If a failure has parted the two, it overbooks.
-		if r, ok := w.trying(nil, nil).by(s, b.Terms, joined, ban); ok {
-			own.Lenient = s.works && d.leader.works && !s.joins(s.waypoints)
-			return r, own.Lenient
+		// Another waypoint would have room, and would drop the answers. So it waits, or stays where it is.
+		if _, ok := w.trying(nil, nil).by(s, b.Terms, joined, ban); ok {
+			return route.Route{}, false
 		}
 	}
 	return w.find(b.Terms, b.Unconstrained, ban)

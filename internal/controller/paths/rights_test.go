@@ -188,6 +188,43 @@ func TestAServiceWhoseLinkIsUnwiredComesLast(t *testing.T) {
 	s.stands("basic: a z 70M, gold: no_capacity at a:z")
 }
 
+func TestANewIngressThatBootsOverbooksNothing(t *testing.T) {
+	s := newShop(t, "w-b b-z n-a a-z")
+	s.put("web", "10.0.0.0/8 80M", "w")
+	s.put("pay", "10.0.0.0/8 80M", "a")
+	s.device("n").dead = true
+	s.pass(15 * time.Second)
+	s.rewrite("web", func(spec *pb.ServiceSpec) { spec.From.Switch = "n" })
+	s.pass(2 * time.Second)
+	s.device("n").restart(true)
+	s.settle()
+	s.stands("pay: a z 80M, web: no_capacity at a:z")
+}
+
+func TestALinkThatReturnsGoesToNoServiceThatOnlyGainsByIt(t *testing.T) {
+	for phase := range 16 {
+		s := squeeze(t, "b-m c-a:1 c-z:100")
+		s.setCapacity("c", "z", 0)
+		for i := range 64 {
+			spec := s.spec(fmt.Sprint("dear", i), "10.0.0.0/8 25M", "c")
+			spec.Constraints = &pb.ServiceConstraints{AvoidSwitches: []string{"m"}}
+			s.commit(time.Millisecond, s.app.Sign(&pb.Operation{Put: spec}))
+		}
+		s.setCapacity("c", "a", 50)
+		s.pass(5 * time.Second)
+		for range phase {
+			s.tick()
+		}
+		clear(s.cut)
+		for range 20 {
+			s.tick()
+		}
+		if hit, _ := s.View.Service(s.app.ID, "hit"); s.way(hit) != "a z" {
+			t.Fatalf("hit goes %q", s.way(hit))
+		}
+	}
+}
+
 func TestALoweredCapacityStopsTheLastToComeThoughAnotherWasRewritten(t *testing.T) {
 	for name, change := range rewrites {
 		t.Run(name, func(t *testing.T) {

@@ -83,6 +83,19 @@ func TestBothDirectionsLeaveAnOverbookedFirewallTogether(t *testing.T) {
 	w.expectWays("z m f3 m a, a m f3 m z")
 }
 
+func TestANewReverseOverbooksNothing(t *testing.T) {
+	w := bothWays(t, "a-f1 f1-z a-f2:20 f2-z", map[string]plan.Rate{"a-f1": 30, "a-f2": 30})
+	web := w.service("web", "11.0.0.0/8", "a", "z", nil)
+	web.Bandwidth = 20 * mega
+	w.sell("pay")
+	w.edit(&pb.PlanEdit{Services: []*pb.PlanService{web}})
+	w.settle()
+	w.sell("back")
+	if w.pass(40 * time.Second); w.half(1) == "" || w.half(2) == "" {
+		t.Fatalf("the older two go %q and %q", w.half(1), w.half(2))
+	}
+}
+
 func TestOneOfAPairCarriesThoughTheSearchForBothMeetsManyFullLinks(t *testing.T) {
 	links := []string{"w-a0:1 w-b0:1 a12-z:1"}
 	for i := range 13 {

@@ -51,7 +51,10 @@ func (t *transaction) keepRight(was, is plan.Service) {
 	if !has {
 		return
 	}
-	if right.First = is.From; !known {
+	if right.First != is.From { // Hops mean nothing at another switch.
+		right.First, right.Path, right.Former, right.Overbooks = is.From, "", "", false
+	}
+	if !known {
 		right.Rank = t.plan.Head().Rank(is.ID, fact.DecodeRing(t.record(fact.RingKey())).Passed)
 	}
 	t.set(fact.RightKey(is.ID), nil, right.Record())
