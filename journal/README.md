@@ -26,6 +26,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Disks, membership and recovery
 
+- [catch-up-on-narrow-links](catch-up-on-narrow-links.md): A catch-up's window follows the delay of its answers.
 - [one-meaning-of-saved](one-meaning-of-saved.md): A receipt waits for five disks, as reads and writes do.
 - [deciding-an-order](deciding-an-order.md): The survivors' signed words decide whether a recovery order is entered or withdrawn.
 - [meetings](meetings.md): Controllers of different epochs show each other their proofs, also before a first vote.
@@ -192,6 +193,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Speed
 
+- [draining-a-backlog](draining-a-backlog.md): Three waits are gone from an outage's backlog, and the rest is CPU.
 - [signature-lanes](signature-lanes.md), [signatures-without-avx512](signatures-without-avx512.md): Cairn checks signatures with its own vector code.
 - [national-failover](national-failover.md): The round trip between sites is a setting, and a lane's window holds a burst.
 - [bursts-in-one-commit](bursts-in-one-commit.md): What held a burst to 20,000 reports a second.
@@ -253,6 +255,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Trials and reviews
 
+- [trial-of-room-and-archives](trial-of-room-and-archives.md): The fixes of placement, archives and outages, tried by a new tester.
 - [trial-of-the-edges](trial-of-the-edges.md): The fixes of ports and filters, tried with real packets.
 - [trial-of-the-commands-fixes](trial-of-the-commands-fixes.md): The fixes of commands and shared keys, tried by a new tester.
 - [trial-of-packets-and-power-cuts](trial-of-packets-and-power-cuts.md): Real packets through power cuts, and on the kernel's datapath.

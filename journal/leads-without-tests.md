@@ -45,3 +45,5 @@ These have none. Each needs a test that is expected to fail, and then a fix or a
 - On Linux routers, `drain --wait` says that traffic has left while it still crosses.
 - A tenant's port that is adopted after the move is unfiltered, though the switch had an ingress filter. An end with a VLAN may turn S-tags into C-tags.
 - [Older leads](leads-after-source-routing.md) are not all followed up.
+
+The ninth release's fixes left more: see the ends of [commands-that-stand](commands-that-stand.md), [a-right-to-room](a-right-to-room.md), [lines-at-filters](lines-at-filters.md), [shielding-the-host](shielding-the-host.md) and [holding-a-lost-hand-over](holding-a-lost-hand-over.md), and the leads of the trials of [the commands](trial-of-the-commands-fixes.md), [the edges](trial-of-the-edges.md) and [room and archives](trial-of-room-and-archives.md).

@@ -21,3 +21,12 @@ The lead, a model who wrote none of these changes, read every line that they too
 | The helper of `vfs`'s tests | It reads the file first, since only bytes that were seen are compared. | As strict for what a controller uses. A seeded test of 60 histories is new. |
 | `TestSimulationsAndPreviewsName…` | Only two named seeds may be wrong, where any six were. | Stricter. |
 | The excuse for a late shut, in `paths` | The lost packet must have met the shut link. | Stricter. |
+
+## The lead's change of the counters' test
+
+Another model read f74ffe39, which has `TestAgentsCountEachServicesPacketsAcrossARepair` wait until the bridges rest, and **did not accept it as it stood**. It is less strict: it no longer sends frames just after a change.
+The open case that it cited has another cause, so it hid a loss that nothing listed. The reader asked for three things:
+
+1. A case that sends during changes, with no link lost. That is [sweep-loses-counts](bugs/sweep-loses-counts.md).
+2. A longer rest, which also watches the filter's flows. Done.
+3. A count of both releases' sweeps, since the loss may have become more frequent. Not done.

@@ -9,6 +9,6 @@ failure, and stayed down in a whole network that had room for all.
 **Cause.** `work.admit` in `internal/controller/paths` calls `work.reclaim` in one round in 16, or when a service asks for room. `work.review` runs in one
 round in four. In the rounds between, nothing has counted the overbooking service's claim, so the link looks free.
 
-**Open.** Call `reclaim` in every round that reviews, while any service overbooks. It must also come before the moves in `Deriver.Derive` that finish what a review began.
+**Fix.** The services that overbook move first, in every round that reviews. The last release had this bug too.
 
-**Test:** `lab/cases/placement/cheaper-path-takes-repaired-ones-room`.
+**Test:** `lab/cases/placement/cheaper-path-takes-repaired-ones-room`, and `TestALinkThatReturnsGoesToNoServiceThatOnlyGainsByIt`.

@@ -12,6 +12,6 @@ If the new ingress had run for 11 s, the rewritten service waited, as it should.
 - The old path becomes `Former`, and `work.arrival` follows its hops from the new switch. Hops are numbered at each switch, so they can lead over the
   full link. The newcomer then counts as having been there since it was first admitted.
 
-**Open.** Clear `Path` and `Former` when `First` changes, and let a boot make a service lenient only if its `Path` is set, and ends at its present egress.
+**Fix.** Another first switch empties the record's paths, and a boot makes only a service with a path lenient. The bug came with [the right to room](../a-right-to-room.md), and was never released.
 
-**Test:** `lab/cases/placement/new-ingress-stops-holder`.
+**Test:** `lab/cases/placement/new-ingress-stops-holder`, and `TestANewIngressThatBootsOverbooksNothing`.

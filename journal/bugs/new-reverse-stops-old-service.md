@@ -8,6 +8,6 @@ direction. The preview said "moved 0, lost 0". Both older services were then put
 **Cause.** The write makes the three a `duplex`. `work.following` in `internal/controller/paths/reverse.go` takes any working follower with other waypoints
 than its leader's for one that a failure has parted, and makes its demand `Lenient`. Once it has joined the leader it may not go back, so `work.relieve` stops it.
 
-**Open.** Be lenient only if the leader's or the follower's waypoints were changed by a repair. A newcomer whose reverses cannot share a waypoint should wait, and lead nobody.
+**Fix.** Only a broken follower overbooks. A working one stays where it is until its leader's waypoints have room. The bug came with [another fix](bandwidth-parts-directions.md), and was never released.
 
-**Test:** `lab/cases/placement/new-reverse-stops-old-service`.
+**Test:** `lab/cases/placement/new-reverse-stops-old-service`, and `TestANewReverseOverbooksNothing`.

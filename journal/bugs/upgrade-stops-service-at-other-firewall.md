@@ -8,6 +8,6 @@ want of room. The filters kept no state, so all was well. The controllers were u
 
 **Cause.** As in [new-reverse-stops-old-service](new-reverse-stops-old-service.md): `work.following` takes the earlier release's placement for the result of a failure.
 
-**Open.** Leave a working follower where it is until its leader's waypoints have room, unless a repair has parted them. Let its status say that it is parted.
+**Fix.** The same: a working follower stays where it is. Its status does not say that it is parted.
 
 **Test:** `lab/cases/placement/upgrade-stops-service-at-other-firewall`.

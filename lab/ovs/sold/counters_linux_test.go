@@ -37,14 +37,19 @@ func (n *network) awaitMetrics(address string, patterns ...string) {
 }
 
 // awaitRest waits until no agent has changed a flow for longer than its last sweep of the cache may follow.
-// Packets that meet a sweep can go uncounted, which the case failover-loses-counts shows.
+// Packets that meet a sweep can go uncounted, which the case sweep-loses-counts shows.
 func (n *network) awaitRest() {
 	n.Helper()
-	const rest = 2 * time.Second
+	const rest = 3 * time.Second
 	last, since := map[string]string{}, time.Now()
 	must.Await(n, "the bridges rest", func() bool {
 		for name, b := range n.Bridges {
-			if flows := must.Get(b.Output(n.Context(), "ovs-ofctl -O OpenFlow14 --no-stats --sort dump-flows cairn")); flows != last[name] {
+			const dump = "ovs-ofctl -O OpenFlow14 --no-stats --sort dump-flows "
+			flows := must.Get(b.Output(n.Context(), dump+"cairn"))
+			if name == "f1" {
+				flows += must.Get(b.Output(n.Context(), dump+ovs.WaypointBridge))
+			}
+			if flows != last[name] {
 				last[name], since = flows, time.Now()
 			}
 		}
