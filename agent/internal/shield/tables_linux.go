@@ -131,8 +131,10 @@ func (h Host) raise(wanted func() (Ports, error)) error {
 func (t table) write(conn *nftables.Conn, at *nftables.Table, devices map[string]string) error {
 	conn.DelTable(conn.AddTable(at))
 	conn.AddTable(at)
+	var id uint32 // The library would take it from a counter that all goroutines share with no lock.
 	for name, members := range t.sets {
-		set := &nftables.Set{Table: at, Name: name, KeyType: nftables.TypeIFName, KeyByteOrder: binaryutil.NativeEndian}
+		id++
+		set := &nftables.Set{Table: at, ID: id, Name: name, KeyType: nftables.TypeIFName, KeyByteOrder: binaryutil.NativeEndian}
 		err := conn.AddSet(set, nil)
 		const perMessage = 1024
 		for some := range slices.Chunk(members, perMessage) {
