@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -79,6 +80,12 @@ func newProxy(t testing.TB, m *running) *proxy {
 		ErrorLog: log.New(io.Discard, "", 0),
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The first bytes of an answer close the request's own body. A proxy that still reads that drops the rest of the answer.
+		body, err := io.ReadAll(r.Body)
+		if err != nil {
+			return // The caller has gone.
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
 		if b := *p.current.Load(); b != nil {
 			b(honest).ServeHTTP(w, r)
 		} else {

@@ -165,10 +165,8 @@ func (l Limits) allow(w Walk) bool {
 func (v *verdict) packets() {
 	puts := map[entries.Start][]rung[moment, Service]{}
 	for _, w := range v.Writes {
-		// One that was saved only after a recovery may have had another result in a version that this gave up.
-		unsure := w.Outcome == "unconfirmed" || v.era(w.Version) > v.era(v.held.by(w.Began))
 		for _, o := range w.Ops {
-			if !o.Remove && (w.Result == 1 || unsure) {
+			if !o.Remove && (w.Result == 1 || v.unsure(w)) {
 				for _, d := range o.Put.directions() {
 					puts[d.start()] = append(puts[d.start()], rung[moment, Service]{w.Began, d})
 				}
@@ -188,8 +186,46 @@ func (v *verdict) packets() {
 		}
 		v.expect("P129 a packet leaves by its own service's switch, port and VLAN", arrived, "%+v", w)
 		v.expect("P132 a path keeps to its constraints", allowed || !arrived, "%+v", w)
-		v.expect("P232 an ingress has its service's policer", policed || !arrived, "%+v", w)
+		v.expect("P232 an ingress has its service's policer", policed || !arrived || v.notRaised(w), "%+v", w)
 	}
+}
+
+// unsure says that a write may have been applied, whatever its result. One that was saved only after a recovery may have had
+// another result in a version that this gave up.
+func (v *verdict) unsure(w Write) bool {
+	return w.Outcome == "unconfirmed" || v.era(w.Version) > v.era(v.held.by(w.Began))
+}
+
+// notRaised says that a walk has the lower bandwidth which its service had before a put that gave it this start.
+func (v *verdict) notRaised(walk Walk) bool {
+	type step struct {
+		Write
+		Op
+	}
+	lives := map[[2]string][]step{}
+	for _, w := range v.Writes {
+		for _, o := range w.Ops {
+			if name := [2]string{w.App, o.Name}; w.Began <= walk.At && (w.Result == 1 || v.unsure(w)) {
+				lives[name] = append(lives[name], step{w, o})
+			}
+		}
+	}
+	before := func(a, b step) bool {
+		return !v.unsure(a.Write) && !v.unsure(b.Write) && v.era(a.Version) == v.era(b.Version) && a.Version < b.Version
+	}
+	for _, life := range lives {
+		for _, raise := range life {
+			starts := slices.ContainsFunc(raise.Put.directions(), func(s Service) bool { return !raise.Remove && s.start() == walk.Start })
+			if starts && walk.Rate > 0 && walk.Rate < raise.Put.Bandwidth && slices.ContainsFunc(life, func(former step) bool {
+				return !former.Remove && former.Put.Bandwidth == walk.Rate && !before(raise, former) && !slices.ContainsFunc(life, func(end step) bool {
+					return (end.Remove || end.Put.Bandwidth == 0) && before(former, end) && before(end, raise)
+				})
+			}) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // ending judges the rules once all was calm.
