@@ -30,3 +30,12 @@ The open case that it cited has another cause, so it hid a loss that nothing lis
 1. A case that sends during changes, with no link lost. That is [sweep-loses-counts](bugs/sweep-loses-counts.md).
 2. A longer rest, which also watches the filter's flows. Done.
 3. A count of both releases' sweeps, since the loss may have become more frequent. Not done.
+
+## The lead's change of the policers' rule
+
+`record/lines` broke P232: a service of 100M was given new ends and 1G, for which there was no room, and carried there with 100M. The rule knew only the rates of puts with the same start.
+It now also takes a lower rate that the same service had before, unless the service was removed between. Another model found **the check wrong and the product right**, since rules 5 keep a granted rate through a rewrite. It found the new rule looser than the promise in three points:
+
+1. Any earlier lower rate passes, not just the last that was granted. Not mended: the record does not show when the view learnt of a policer.
+2. Writes within one version were not ordered. Mended.
+3. No planted fault reached the new part. One does now, with another service's rate.

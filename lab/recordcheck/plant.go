@@ -320,6 +320,11 @@ func defects() []defect {
 				r.Walks[i].Rate = 0
 			}
 		}},
+		{"P232", func(r *Record) { // Each policer has the lowest rate, which other services have.
+			for i := range r.Walks {
+				r.Walks[i].Rate = min(r.Walks[i].Rate, 8000)
+			}
+		}},
 		{"P233", func(r *Record) { carrying(r, policed).Walk.Rate = capacity + 1 }},
 		{"P234", func(r *Record) { r.Loads[0].Reserved-- }},
 		{"P234", func(r *Record) { r.Loads = r.Loads[1:] }},

@@ -211,7 +211,8 @@ func (v *verdict) notRaised(walk Walk) bool {
 		}
 	}
 	before := func(a, b step) bool {
-		return !v.unsure(a.Write) && !v.unsure(b.Write) && v.era(a.Version) == v.era(b.Version) && a.Version < b.Version
+		return !v.unsure(a.Write) && !v.unsure(b.Write) && v.era(a.Version) == v.era(b.Version) &&
+			(a.Version < b.Version || a.Version == b.Version && a.Saved.Revision < b.Saved.Revision)
 	}
 	for _, life := range lives {
 		for _, raise := range life {
