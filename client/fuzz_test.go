@@ -1,12 +1,14 @@
 package client_test
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -51,12 +53,18 @@ func FuzzReplies(f *testing.F) {
 			t.Fatal(err)
 		}
 		defer c.Close()
-		link, _, err := c.Link(t.Context(), "w", "2", client.From("c1"))
-		_, routeErr := c.Route(t.Context(), "w", "e", client.From("c1"))
+		ctx, honest := t.Context(), drop == 0 && len(insert) == 0
+		if !honest { // A reply with no version is waited out for 10 s, which the fuzzer takes for a hang.
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, 2*time.Second)
+			defer cancel()
+		}
+		link, _, err := c.Link(ctx, "w", "2", client.From("c1"))
+		_, routeErr := c.Route(ctx, "w", "e", client.From("c1"))
 		if err == nil && (link.B != "hub" || link.Cost != 2) {
 			t.Fatalf("it believed %v", link)
 		}
-		if drop == 0 && len(insert) == 0 && (err != nil || routeErr != nil) {
+		if honest && (err != nil || routeErr != nil) {
 			t.Fatalf("honest replies: %v, %v", err, routeErr)
 		}
 	})

@@ -52,3 +52,19 @@ The rig now demands each flow that has a receipt. The old check looked only at t
 | The rolling upgrade under load deleted all violations of staleness, and the drills of `cmd/cairn-lab` excused them all for one stall | The violation names its read's span, and only a stall in that span leaves it unjudged. |
 | The kernel's tests were a hunt | They gate. |
 | The deriver's property test had no hunt | 64 fresh seeds in each run |
+
+## The first whole run
+
+On ec47cc13, 1,040 jobs took 41 minutes on 32 cores. 977 passed, 55 showed known issues, and six failed:
+
+| Job | Cause | What was done |
+|---|---|---|
+| Three of `race/agent` | The nftables library numbers sets from a counter with no lock. | The shield numbers its own. |
+| `record/lines` | The check did not know that rules 5 keep a granted rate at new ends. | [Mended, with a second reader](second-reading-of-the-ninth-release.md#the-leads-change-of-the-policers-rule). |
+| `race/internal/mirror` | A stream was cut behind the tests' proxy. By reading, Go's reverse proxy still read a request whose answer had begun. | The proxy reads the request first. It did not repeat in 73 runs before that, so the cause is not proved. |
+| `load/deadline-doubles` | A p99 of 503 ms, against 500. The drill's own clock was up to 104 ms late, which is under the queue's 250 ms for a stall. | Nothing. **It can fail again on a slow host.** |
+
+That last case was then played in turn with 17bc9f12 on another machine, whose host was busy at first. The p99s were 870, 270 and 161 ms for the release, and 399, 304 and 172 ms for ec47cc13.
+So the wait for five disks costs about a tenth there, and a busy host much more. The queue sees long stalls, but not a host that steadily takes a share of each core.
+
+The fuzzer of the client's replies also reported a hang. A reply with no version now makes a read with `From` wait for 10 s, which is the fuzzer's own limit. The target gives changed replies 2 s.
