@@ -212,7 +212,7 @@ func (v *verdict) notRaised(walk Walk) bool {
 	}
 	before := func(a, b step) bool {
 		return !v.unsure(a.Write) && !v.unsure(b.Write) && v.era(a.Version) == v.era(b.Version) &&
-			(a.Version < b.Version || a.Version == b.Version && a.Saved.Revision < b.Saved.Revision)
+			(a.Version < b.Version || a.Version == b.Version && a.Revision < b.Revision)
 	}
 	for _, life := range lives {
 		for _, raise := range life {
