@@ -15,7 +15,9 @@ const (
 	tableName = "jobs.tsv"
 	// A log is printed without its middle if it has more than twice these lines.
 	logEnds = 120
-	slowest = 15
+	// lastLines of each failure's log are repeated in the summary.
+	lastLines = 8
+	slowest   = 15
 	// progressEvery is the least time between two lines that count the jobs.
 	progressEvery = time.Minute
 )
@@ -60,6 +62,15 @@ func excerpt(o outcome) string {
 	return "   " + strings.Join(lines, "\n   ") + "\n"
 }
 
+// ending is the last of a log, for whoever reads only the summary.
+func ending(o outcome) (text string) {
+	lines := slices.Collect(strings.Lines(o.output))
+	for _, line := range lines[max(0, len(lines)-lastLines):] {
+		text += fmt.Sprintf("   %.400s\n", strings.TrimRight(line, "\n"))
+	}
+	return text
+}
+
 // sumUp prints the summary, and says whether no job failed.
 func (r *report) sumUp(cores int) bool {
 	var cpu time.Duration
@@ -88,6 +99,8 @@ func (r *report) sumUp(cores int) bool {
 			fmt.Fprintf(r.out, "== %s: %s: %s\n", one.verdict, one.name, one.why)
 			if one.replays == afterStall {
 				fmt.Fprint(r.out, excerpt(one.outcome))
+			} else if one.verdict == failed {
+				fmt.Fprint(r.out, ending(one.outcome))
 			}
 		} else if one.played > 0 {
 			fmt.Fprintf(r.out, "== PLAYED AGAIN, on cores of its own: %s: %s\n", one.name, one.verdict)

@@ -123,7 +123,10 @@ func (v *verdict) print() (status int) {
 		fmt.Println("NOT JUDGED for latency:", text)
 		status = notJudged
 	}
-	for _, rule := range slices.Sorted(maps.Keys(v.checks)) {
+	// The broken rules come last, where a log that is cut short still has them.
+	rules := slices.Sorted(maps.Keys(v.checks))
+	slices.SortStableFunc(rules, func(a, b string) int { return len(v.breaches[a]) - len(v.breaches[b]) })
+	for _, rule := range rules {
 		fmt.Printf("RULE %9d checks, %5d broken: %s\n", v.checks[rule], len(v.breaches[rule]), rule)
 		for _, text := range v.breaches[rule][:min(3, len(v.breaches[rule]))] {
 			fmt.Printf("      %.1500s\n", text)

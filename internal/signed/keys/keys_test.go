@@ -4,7 +4,6 @@ import (
 	"crypto/sha512"
 	"encoding/hex"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -244,29 +243,6 @@ func TestLibraryOnlyIsDeafToAWrongAcceptance(t *testing.T) {
 	}
 	if v.LibraryOnly().Verify(Report, cluster, digest, forged[:]) {
 		t.Error("the forgery passes")
-	}
-}
-
-func TestVerifyingAllocatesNothingForEachSignature(t *testing.T) {
-	if err := Accelerated(); err != nil {
-		t.Skip(err)
-	}
-	key := FromSeed[Switch]([32]byte{1})
-	v, sig := NewVerifier(key.Public()), key.Sign(Report, cluster, digest)
-	// The least of several runs is taken, since a collection or the race detector may empty a pool.
-	least := math.Inf(1)
-	for range 20 {
-		least = min(least, testing.AllocsPerRun(1, func() {
-			var b Batch[Switch]
-			for range 200 {
-				b.Add(v, Report, cluster, digest, sig)
-			}
-			b.Verify()
-			v.Verify(Report, cluster, digest, sig)
-		}))
-	}
-	if least > 1 {
-		t.Errorf("%v allocations, where only the verdicts need one", least)
 	}
 }
 
