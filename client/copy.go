@@ -144,7 +144,7 @@ func (c *Copy) Link(sw, port string) (*Link, AsOf, error) {
 
 func lookInCopy[T any](c *Copy, query lookup.Lookup[lookup.Result[T]]) (T, AsOf, error) {
 	v, asOf := c.newest()
-	result := fact.Read(v.View.Tree(), lookup.WithDucts(query)(v.Header.Time))
+	result := fact.Read(v.View.Tree(), lookup.Detailed(query, lookup.Full)(v.Header.Time))
 	return result.Value, asOf, asOf.lacks(result.Err)
 }
 

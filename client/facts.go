@@ -28,14 +28,15 @@ type (
 // Switch returns the switch with that name.
 func (c *Client) Switch(ctx context.Context, name string, options ...ReadOption) (*Switch, AsOf, error) {
 	return look(ctx, c, options, question[lookup.Result[*Switch]]{
-		&pb.ProveRequest{Lookup: &pb.ProveRequest_Switch{Switch: name}, Ducts: true}, lookup.WithDucts(lookup.Switch(name)),
+		&pb.ProveRequest{Lookup: &pb.ProveRequest_Switch{Switch: name}, Ducts: true, Capacities: true}, lookup.Detailed(lookup.Switch(name), lookup.Provable),
 	})
 }
 
 // Link returns the link at a port, with that port as its end A.
 func (c *Client) Link(ctx context.Context, sw, port string, options ...ReadOption) (*Link, AsOf, error) {
 	return look(ctx, c, options, question[lookup.Result[*Link]]{
-		&pb.ProveRequest{Lookup: &pb.ProveRequest_Link{Link: &pb.PortName{Switch: sw, Port: port}}, Ducts: true}, lookup.WithDucts(lookup.Link(sw, port)),
+		&pb.ProveRequest{Lookup: &pb.ProveRequest_Link{Link: &pb.PortName{Switch: sw, Port: port}}, Ducts: true, Capacities: true},
+		lookup.Detailed(lookup.Link(sw, port), lookup.Provable),
 	})
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -52,7 +53,7 @@ func (c *Client) proofTimeout(h head) time.Duration {
 func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result proved[T], err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.proofTimeout(h))
 	defer cancel()
-	request := &pb.ProveRequest{Version: h.version, OrLater: h.orLater, Ducts: q.request.Ducts, Lookup: q.request.Lookup}
+	request := &pb.ProveRequest{Version: h.version, OrLater: h.orLater, Ducts: q.request.Ducts, Capacities: q.request.Capacities, Lookup: q.request.Lookup}
 	in, work := quickQueue, time.Duration(0)
 	if len(request.GetScan().GetRanges()) > 1 {
 		in, work = bulkQueue, timePerProof
@@ -91,7 +92,7 @@ func (c *Client) mayStandIn(ctx context.Context, h head, version uint64) bool {
 func (q question[T]) accept(c *Client, h head, p *peer, reply *pb.ProveResponse) (proved[T], error) {
 	got, err := q.check(c.members.Load().lineage, h, reply)
 	switch {
-	case cert.Blameless(err):
+	case cert.Blameless(err), errors.Is(err, fact.ErrEarlierRelease):
 		return got, p.failed(err)
 	case err != nil:
 		return got, c.caught(p, err)

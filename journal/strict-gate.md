@@ -68,3 +68,16 @@ That last case was then played in turn with 17bc9f12 on another machine, whose h
 So the wait for five disks costs about a tenth there, and a busy host much more. The queue sees long stalls, but not a host that steadily takes a share of each core.
 
 The fuzzer of the client's replies also reported a hang. A reply with no version now makes a read with `From` wait for 10 s, which is the fuzzer's own limit. The target gives changed replies 2 s.
+
+## The second whole run
+
+On 35b81342 two of the 1,040 jobs failed, and both tests were wrong.
+
+| Job | Cause | What was done |
+|---|---|---|
+| `race/internal/signed/keys` | It counts allocations, and took the least of 20 tries. Under the race detector a pool drops one value in four at random, and all 20 met a drop. | The count is made only without the detector. |
+| `record/lines` | The log that was kept had lost the broken rule. Seven plays side by side then failed four times, for the two causes below. | The broken rules are printed last, and the queue's summary repeats the end of each failure's log. |
+| | Three times, `powercut/recover` drafted its order before the survivors listened. The draft rightly wanted `--accept-loss`, which the check took for a false alarm. | It waits until each survivor answers. |
+| | Once, a service whose raise was refused was rightly not in force. The check wanted every service that delivers to be in force. | It wants just those in force that deliver at their full bandwidth. |
+
+A job that gates after one play, as that one did, has not been tried. The record checks are now looped before a release.

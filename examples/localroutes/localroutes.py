@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compute routes from a mirror's copy of the view, and print each one when it changes.
+"""Compute routes from a mirror's copy of the view, and print each one when it changes, turns stale or is fresh again.
 
     localroutes.py 127.0.0.1:7480 SRC DST [SRC DST]...
 
@@ -114,16 +114,18 @@ def follow(mirror, shown):
         for kind, change in ("switches", graph.change_switch), ("policies", graph.change_policy), ("links", graph.change_link):
             for item in page.get(kind, []):
                 change(item)
-    changed, rested = True, 0
+    changed, rested, stale = True, 0, False
     for update in call(mirror, "Watch", {"after": page["asOf"]["version"], "root": page["root"]}):
         for difference in update.get("differences", []):
             graph.apply(difference)
             changed = True
+        if stale != update["asOf"].get("stale", False):
+            changed, stale = True, not stale
         # In a storm versions come faster than routes can be found, so searching gets half of the time.
         began = time.monotonic()
         if changed and began > rested and not update.get("more"):  # A large version comes in parts.
             for (src, dst), old in shown.items():
-                shown[src, dst] = now = graph.route(src, dst)
+                shown[src, dst] = now = graph.route(src, dst) + " (stale)" * stale
                 if now != old:
                     print(f"version {update['asOf']['version']}: {src} to {dst}: {now}", flush=True)
             changed, rested = False, 2 * time.monotonic() - began

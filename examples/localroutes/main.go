@@ -1,5 +1,5 @@
 // Localroutes computes its own routes from a verified local copy of the view, and prints each one when
-// it changes. localroutes.py, beside it, does the same through a mirror.
+// it changes, turns stale or is fresh again. localroutes.py, beside it, does the same through a mirror.
 //
 //	go run ./examples/localroutes RUN/client.toml SRC DST [SRC DST]...
 package main
@@ -60,7 +60,7 @@ func (t *table) follow(ctx context.Context, local *client.Copy) error {
 	if err != nil {
 		return err
 	}
-	g, changed := newGraph(network), true
+	g, changed, stale := newGraph(network), true, asOf.Stale
 	var rested time.Time
 	for update, err := range local.Watch(ctx, asOf) {
 		if err != nil {
@@ -70,9 +70,10 @@ func (t *table) follow(ctx context.Context, local *client.Copy) error {
 			g.apply(d)
 			changed = true
 		}
+		changed, stale = changed || stale != update.Stale, update.Stale
 		// In a storm versions come faster than routes can be found, so searching gets half of the time.
 		if began := time.Now(); changed && began.After(rested) {
-			if err := t.print(g, update.Version); err != nil {
+			if err := t.print(g, update.AsOf); err != nil {
 				return err
 			}
 			changed, rested = false, time.Now().Add(time.Since(began))
@@ -81,11 +82,15 @@ func (t *table) follow(ctx context.Context, local *client.Copy) error {
 	return nil
 }
 
-func (t *table) print(g *graph, version uint64) error {
+func (t *table) print(g *graph, asOf client.AsOf) error {
 	for i, pair := range t.pairs {
-		if now := g.route(pair[0], pair[1]); now != t.shown[i] {
+		now := g.route(pair[0], pair[1])
+		if asOf.Stale {
+			now += " (stale)"
+		}
+		if now != t.shown[i] {
 			t.shown[i] = now
-			if _, err := fmt.Fprintf(t.out, "version %d: %s to %s: %s\n", version, pair[0], pair[1], now); err != nil {
+			if _, err := fmt.Fprintf(t.out, "version %d: %s to %s: %s\n", asOf.Version, pair[0], pair[1], now); err != nil {
 				return err
 			}
 		}

@@ -159,3 +159,14 @@ func TestBothExamplesAgreeWithCairnsCosts(t *testing.T) {
 		t.Errorf("the routes had %d waypoints and %d unvouched links, so they showed too little", waypoints, unvouched)
 	}
 }
+
+func TestARouteIsPrintedAgainWhenItTurnsStaleOrFresh(t *testing.T) {
+	var out strings.Builder
+	routes := table{pairs: [][]string{{"a", "b"}}, shown: []string{""}, out: &out}
+	for version, stale := range []bool{true, true, false, false, true} {
+		must.Pass(t, routes.print(newGraph(client.Network{}), client.AsOf{Version: uint64(version), Stale: stale}))
+	}
+	if want := "version 0: a to b: no route (stale)\nversion 2: a to b: no route\nversion 4: a to b: no route (stale)\n"; out.String() != want {
+		t.Errorf("it prints %q", out.String())
+	}
+}

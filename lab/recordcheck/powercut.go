@@ -85,6 +85,7 @@ func (n *nemesis) powerCut(hold time.Duration, lose bool) {
 		s.start()
 	}
 	if lose {
+		await("the survivors answer", func() error { return n.answer(newest[down:]) })
 		n.carryOut(newest[down:], newest[:down], "")
 	} else {
 		defer startAll(newest[:down])

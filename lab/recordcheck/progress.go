@@ -33,6 +33,18 @@ func (n *nemesis) allVote() error {
 	return nil
 }
 
+// answer fails while one of these controllers gives no status.
+func (n *nemesis) answer(some []*seat) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	for _, s := range some {
+		if _, err := n.desk.Controller(ctx, s.name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func progress(since moment) func() error {
 	return func() error {
 		mu.Lock()

@@ -112,7 +112,8 @@ func agreed(lists []*Read) error {
 			}
 			w, is := follow(s.start()), list.Standings[name]
 			carries := w.Delivered && (s.Out.Port == "" || s.isLine()) // No put has a to_mac, without which a tenant's port counts as down.
-			if is.State == "breach" || is.InForce != w.Delivered || is.carries() != carries || w.Delivered && !slices.Equal(is.Path, w.Path) {
+			raised := !slices.ContainsFunc(s.directions(), func(d Service) bool { return follow(d.start()).Rate != d.Bandwidth })
+			if is.State == "breach" || is.InForce != (w.Delivered && raised) || is.carries() != carries || w.Delivered && !slices.Equal(is.Path, w.Path) {
 				wrong = append(wrong, fmt.Errorf("%s, %+v, is said to be %+v, and its rules give %+v", name, s, is, w))
 			}
 		}

@@ -1252,7 +1252,7 @@ type LinkInfo struct {
 	UnsteadyUntil *timestamppb.Timestamp `protobuf:"bytes,24,opt,name=unsteady_until,json=unsteadyUntil,proto3" json:"unsteady_until,omitempty"`
 	// Its shared risk groups, with semicolons between.
 	Ducts string `protobuf:"bytes,25,opt,name=ducts,proto3" json:"ducts,omitempty"`
-	// What services may reserve of it each way, in bits a second. 0 is no limit. Only a list of the whole network has it.
+	// What services may reserve of it each way, in bits a second. 0 is no limit.
 	Capacity      uint64 `protobuf:"varint,26,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4664,6 +4664,8 @@ type ProveRequest struct {
 	OrLater bool `protobuf:"varint,10,opt,name=or_later,json=orLater,proto3" json:"or_later,omitempty"`
 	// For a switch or a link: end the proof with the ducts of the planned links.
 	Ducts bool `protobuf:"varint,12,opt,name=ducts,proto3" json:"ducts,omitempty"`
+	// With ducts, and from rules version 5: each link's capacity follows its ducts.
+	Capacities bool `protobuf:"varint,14,opt,name=capacities,proto3" json:"capacities,omitempty"`
 	// Types that are valid to be assigned to Lookup:
 	//
 	//	*ProveRequest_Switch
@@ -4726,6 +4728,13 @@ func (x *ProveRequest) GetOrLater() bool {
 func (x *ProveRequest) GetDucts() bool {
 	if x != nil {
 		return x.Ducts
+	}
+	return false
+}
+
+func (x *ProveRequest) GetCapacities() bool {
+	if x != nil {
+		return x.Capacities
 	}
 	return false
 }
@@ -5814,12 +5823,15 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\rSignedAnswers\x12\x18\n" +
 	"\aanswers\x18\x01 \x01(\fR\aanswers\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"\x86\x03\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xa6\x03\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\bor_later\x18\n" +
 	" \x01(\bR\aorLater\x12\x14\n" +
-	"\x05ducts\x18\f \x01(\bR\x05ducts\x12\x18\n" +
+	"\x05ducts\x18\f \x01(\bR\x05ducts\x12\x1e\n" +
+	"\n" +
+	"capacities\x18\x0e \x01(\bR\n" +
+	"capacities\x12\x18\n" +
 	"\x06switch\x18\x02 \x01(\tH\x00R\x06switch\x12(\n" +
 	"\x04link\x18\x03 \x01(\v2\x12.cairn.v1.PortNameH\x00R\x04link\x12\x16\n" +
 	"\x05named\x18\x04 \x01(\tH\x00R\x05named\x12\x18\n" +

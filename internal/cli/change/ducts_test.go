@@ -82,3 +82,33 @@ func TestDuctsThatMayBeOneAreRefusedUnlessThePlanHadThem(t *testing.T) {
 		must.Pass(t, change.CheckNames(n, n))
 	}
 }
+
+func TestAPlaceholderIsNoDuctUnlessThePlanHadIt(t *testing.T) {
+	for cell, refused := range map[string]bool{
+		"n/a": true, "N/A": true, "#N/A": true, "n.a.": true, "NA": true, "-": true, "—": true, "?": true, "None": true, "(none)": true, "NULL": true, "NaN": true,
+		"unknown": true, "TBD": true, "north;?": true, "[]": true,
+		"": false, "0": false, "north": false, "NA-12": false, "nantes": false, "no 7": false, "管路": false,
+	} {
+		n := inDucts(must.Get(netfile.ParseDucts(cell)), "")
+		if err := change.CheckNames(new(netfile.Network), n); change.IsObjection(err) != refused {
+			t.Errorf("%q gives %v", cell, err)
+		}
+		must.Pass(t, change.CheckNames(n, n))
+	}
+}
+
+func TestAColumnOfRatesOrRisksIsNotPassedOver(t *testing.T) {
+	for heading, refused := range map[string]bool{
+		"speed": true, "Capacity (Gbps)": true, "Link Speed": true, "bandwidth_mbps": true, "BW": true, "line rate": true, "Gbit/s": true,
+		"SRLG": true, "duct id": true, "Shared risk group": true,
+		"# speed": false, "km": false, "provider": false, "product": false, "operated by": false, "generated": false,
+	} {
+		n := inDucts("", "")
+		n.Unread = []netfile.Column{{File: netfile.LinksFile, Heading: heading}}
+		if err := change.CheckColumns(n); change.IsObjection(err) != refused {
+			t.Errorf("%q gives %v", heading, err)
+		}
+		n.Links[0].Capacity, n.Links[0].Ducts = 1e9, "north"
+		must.Pass(t, change.CheckColumns(n))
+	}
+}

@@ -39,6 +39,8 @@ func CheckNames(earlier, n *netfile.Network) error {
 	if ports := slices.Concat(newlyFormatted(earlier, n), respelt(earlier, n)); len(ports) > 0 {
 		doubts = append(doubts, objectTo("rewritten", ports, "a spreadsheet may have rewritten %s; a port's name must be just as its switch has it", some(ports, ", ")))
 	}
+	none := Beyond(earlier.DuctsForNone(), n.DuctsForNone())
+	doubts = append(doubts, objectTo("placeholder", none, "%s would be the name of a duct, which all those links share; leave the cell of a link with no known duct empty", some(none, " and ")))
 	alike := Beyond(earlier.DuctsAlike(), n.DuctsAlike())
 	return Together(append(doubts, objectTo("alike", alike, "the ducts %s may be one, as a spreadsheet or a script has saved it; as two, they could protect each other", some(alike, "; ")))...)
 }
@@ -55,7 +57,7 @@ func CheckEmptied(earlier, n *netfile.Network) error {
 		emptied(netfile.PoliciesFile, len(earlier.Policies), len(n.Policies)), emptied(netfile.ServicesFile, len(earlier.Services), len(n.Services)))
 }
 
-// CheckColumns objects to the columns that were not read, and may have been meant to limit a service or a policy.
+// CheckColumns objects to the columns that were not read, and may have been meant to limit a service, a policy or a link.
 func CheckColumns(n *netfile.Network) error {
 	var columns []string
 	for _, c := range n.Unread {
@@ -63,7 +65,9 @@ func CheckColumns(n *netfile.Network) error {
 			columns = append(columns, c.String())
 		}
 	}
-	return objectTo("unread", columns, "Cairn does not read %s, so each row would apply to all of its traffic; start the heading of a column of notes with #", some(columns, ", "))
+	mistaken := n.Mistaken()
+	return Together(objectTo("unread", columns, "Cairn does not read %s, so each row would apply to all of its traffic; start the heading of a column of notes with #", some(columns, ", ")),
+		objectTo("mistaken", mistaken, "Cairn does not take %s, so the links would have none; rename the column, or start its heading with # if it is a note", some(mistaken, ", nor ")))
 }
 
 // respelt describes the newly wired ports that are named like 7, where the switch has or had a link at 07, or has just lost one at 7.0.

@@ -154,10 +154,15 @@ func (a app) link() *cobra.Command {
 	})
 }
 
+// planned returns the words for a link's ducts and capacity.
+func planned(l *client.Link) string {
+	return netfile.Ducts(l.GetDucts()).Phrase() + netfile.Rate(l.GetCapacity()).Phrase()
+}
+
 func (r linkReport) print(p *printer) {
 	l := r.Link.of
 	r.tag.print(p)
-	p.line("%s port %s to %s port %s: cost %v, floor %v%s", l.A, l.APort, l.B, l.BPort, orDash(l.Cost), orDash(l.Floor), netfile.Ducts(l.Ducts).Phrase())
+	p.line("%s port %s to %s port %s: cost %v, floor %v%s", l.A, l.APort, l.B, l.BPort, orDash(l.Cost), orDash(l.Floor), planned(l))
 	if l.Usable {
 		p.line("%s", usability(l))
 	} else {

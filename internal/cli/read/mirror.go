@@ -16,7 +16,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -107,8 +106,8 @@ func describeDifference(d *client.Difference) string {
 	case *pb.Difference_Link:
 		was, _, _ := strings.Cut(linkState(kind.Link.Before), ": ") // No colon in a time has a space after it.
 		now := linkState(kind.Link.After)
-		if before, after := kind.Link.Before.GetDucts(), kind.Link.After.GetDucts(); before != after {
-			was, now = was+netfile.Ducts(before).Phrase(), now+netfile.Ducts(after).Phrase()
+		if before, after := planned(kind.Link.Before), planned(kind.Link.After); before != after {
+			was, now = was+before, now+after
 		}
 		return fmt.Sprintf("link %s: %s", linkName(cmp.Or(kind.Link.After, kind.Link.Before)), contrast(was, now, kind.Link.Before, kind.Link.After))
 	case *pb.Difference_Flow:

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
@@ -43,7 +44,7 @@ func (s *search) linkIn(p *plan.Plan, version uint64) *pb.ArchivedLink {
 		if id, wired := p.LinkAt(sw, s.req.Port); wired {
 			row := p.LinkRow(p.Link(id))
 			link.A, link.APort, link.B, link.BPort = row.A, row.APort, row.B, row.BPort
-			link.Ducts = string(p.Ducts(p.Link(id)))
+			lookup.Planned(link, p, id)
 		}
 	}
 	return &pb.ArchivedLink{Version: version, Link: link}

@@ -45,7 +45,7 @@ func (s *service) Switch(ctx context.Context, req *pb.SwitchRequest) (*pb.Switch
 	response := new(pb.SwitchResponse)
 	withConditions := func(now int64) fact.Query[lookup.Result[*pb.SwitchInfo]] {
 		return func(r *fact.Reader) lookup.Result[*pb.SwitchInfo] {
-			found := lookup.WithDucts(lookup.Switch(req.Name))(now)(r)
+			found := lookup.Detailed(lookup.Switch(req.Name), lookup.Full)(now)(r)
 			if found.Err == nil {
 				response.Forwards, response.Faults = lookup.Conditions(fact.Scan([]merkle.Range{lookup.ConditionRange(ident.Switch(found.Value.Id))})(r).Entries)
 			}
@@ -59,7 +59,7 @@ func (s *service) Switch(ctx context.Context, req *pb.SwitchRequest) (*pb.Switch
 }
 
 func (s *service) Link(ctx context.Context, req *pb.LinkRequest) (*pb.LinkResponse, error) {
-	return plain(ctx, s, req.Version, lookup.WithDucts(lookup.Link(req.Switch, req.Port)), func(asOf *pb.AsOf, link *pb.LinkInfo) *pb.LinkResponse {
+	return plain(ctx, s, req.Version, lookup.Detailed(lookup.Link(req.Switch, req.Port), lookup.Full), func(asOf *pb.AsOf, link *pb.LinkInfo) *pb.LinkResponse {
 		return &pb.LinkResponse{AsOf: asOf, Link: link}
 	})
 }
@@ -125,19 +125,12 @@ func proving[T any](query lookup.Lookup[T]) prover {
 	}
 }
 
-func provingLinks[T any](query lookup.Lookup[lookup.Result[T]], ducts bool) prover {
-	if ducts {
-		query = lookup.WithDucts(query)
-	}
-	return proving(query)
-}
-
 func proverOf(req *pb.ProveRequest) (prover, error) {
 	switch l := req.Lookup.(type) {
 	case *pb.ProveRequest_Switch:
-		return provingLinks(lookup.Switch(l.Switch), req.Ducts), nil
+		return proving(lookup.Detailed(lookup.Switch(l.Switch), lookup.DetailOf(req))), nil
 	case *pb.ProveRequest_Link:
-		return provingLinks(lookup.Link(l.Link.GetSwitch(), l.Link.GetPort()), req.Ducts), nil
+		return proving(lookup.Detailed(lookup.Link(l.Link.GetSwitch(), l.Link.GetPort()), lookup.DetailOf(req))), nil
 	case *pb.ProveRequest_Named:
 		return proving(lookup.Named(l.Named)), nil
 	case *pb.ProveRequest_Stream:

@@ -81,16 +81,11 @@ func (c *Census) Watched() *Counts {
 
 // Count counts all the services of a version.
 func (c *Census) Count(ctx context.Context, v *view.View) (counts Counts, err error) {
-	faults := map[string]int{}
-	for _, name := range lookup.FaultNames {
-		faults[name] = 0
-	}
 	err = c.at(ctx, v, func(x *index) {
 		counts = x.counts
 		counts.Overbooked = x.countOverbooked()
-		x.countFaults(faults)
 	})
-	counts.Version, counts.Faults = v.Version(), faults
+	counts.Version, counts.Faults = v.Version(), lookup.CountFaults(v)
 	return counts, err
 }
 

@@ -1,7 +1,6 @@
 package census
 
 import (
-	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -48,22 +47,13 @@ type Counts struct {
 	Overbooked int
 	// Version is the one that was counted.
 	Version uint64
-	// Faults counts those that unrevoked switches report, by the name of their kind. It has every kind.
+	// Faults is from [lookup.CountFaults].
 	Faults map[string]int
 }
 
 // ByState counts each service once. One that is in breach is down, as it has no lawful path.
 func (c Counts) ByState() map[string]int {
 	return map[string]int{gradeNames[down]: c.Down - c.Dark, fabric.PortDown.Name(): c.Dark, gradeNames[unknown]: c.Unknown, gradeNames[unprotected]: c.Unprotected, gradeNames[spur]: c.Spurs, gradeNames[protected]: c.Protected}
-}
-
-func (x *index) countFaults(faults map[string]int) {
-	p := x.View().Plan()
-	for sw, c := range x.Faults() {
-		if name, is := lookup.FaultNames[c.Kind]; is && !p.Switch(sw).Revoked {
-			faults[name]++
-		}
-	}
 }
 
 func (c *Counts) add(g grade, n int) {

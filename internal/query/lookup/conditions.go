@@ -49,6 +49,28 @@ var FaultNames = map[segment.ConditionKind]string{
 	segment.NoAgent: "no_agent", segment.HostOpen: "host_open",
 }
 
+// CountFaults counts those of a whole version by the name of their kind, and has every kind. It leaves out what revoked switches
+// reported, and what is wrong with a drained link, on which somebody is at work.
+func CountFaults(v *view.View) map[string]int {
+	counts, p := map[string]int{}, v.Plan()
+	for _, name := range FaultNames {
+		counts[name] = 0
+	}
+	for sw := range ident.Switch(p.NumSwitches()) {
+		for key, value := range v.Tree().Scan(ConditionRange(sw)) {
+			_, c, ok := decodeCondition(merkle.Entry{Key: key, Value: value})
+			if !ok || c.Kind == segment.Forwards || p.Switch(sw).Revoked {
+				continue
+			}
+			ofLink := c.Kind == segment.GateShut || c.Kind == segment.NoRoom
+			if id, wired := p.LinkAt(sw, c.Port); !ofLink || !wired || !v.Link(id).Drained {
+				counts[FaultNames[c.Kind]]++
+			}
+		}
+	}
+	return counts
+}
+
 // DescribeCondition returns the name of its kind, and what it means.
 func DescribeCondition(c segment.Condition) (kind, meaning string) {
 	meaning = map[segment.ConditionKind]string{

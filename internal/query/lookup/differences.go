@@ -201,7 +201,7 @@ func (e ends) describe(v Whole) *pb.LinkInfo {
 	}
 	if info := sourceOf(v).wire(v.Port(e.a, e.aPort), wire); planned || info.Up {
 		if info.Unvouched = info.Usable && absentAt(v, e.a) && absentAt(v, e.b); planned {
-			info.Ducts = string(p.Ducts(p.Link(id)))
+			Planned(info, p, id)
 		}
 		return info
 	}
@@ -267,7 +267,9 @@ func (s suspects) addReplanned() {
 		return
 	}
 	sameWiring := p.SameWiring(q)
-	sameLink := func(i, j uint32) bool { return p.Link(i) == q.Link(j) && p.Risk(i) == q.Risk(j) }
+	sameLink := func(i, j uint32) bool {
+		return p.Link(i) == q.Link(j) && p.Risk(i) == q.Risk(j) && p.Capacity(i) == q.Capacity(j)
+	}
 	for sw := range ident.Switch(max(p.NumSwitches(), q.NumSwitches())) {
 		a, b := p.Switch(sw), q.Switch(sw)
 		if a == nil || b == nil || a.Name != b.Name || a.Revoked != b.Revoked || !sameWiring && !slices.EqualFunc(p.LinksOf(sw), q.LinksOf(sw), sameLink) {

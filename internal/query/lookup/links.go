@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -22,6 +23,8 @@ type source struct {
 	contested func(ident.Switch) bool
 	drains    []plan.Drain
 	now       int64
+	// rules is set only by readerSource.
+	rules evidence.Rules
 }
 
 func readerSource(r *fact.Reader, now int64) source {
@@ -40,22 +43,23 @@ func readerSource(r *fact.Reader, now int64) source {
 		return contested[id]
 	}
 	if head := r.Head(); head != nil {
-		s.drains = head.Drains
+		s.drains, s.rules = head.Drains, head.Rules()
 	}
 	return s
 }
 
-// Link looks up the link at a port: the one that is up there, or else the planned one. [WithDucts] completes it.
+// Link looks up the link at a port: the one that is up there, or else the planned one. [Detailed] completes it.
 func Link(name, port string) Lookup[Result[*pb.LinkInfo]] {
 	return about(name, func(r *fact.Reader, sw ident.Switch, now int64) (found Result[*pb.LinkInfo]) {
 		l := fact.LinkAt(sw, port, now)(r)
 		if l == nil {
 			return Result[*pb.LinkInfo]{Err: fmt.Errorf("%w: port %.80q of %s has no link, planned or up", ErrNotFound, port, name)}
 		}
-		info := readerSource(r, now).describe(l)
+		s := readerSource(r, now)
+		info := s.describe(l)
 		info.Unvouched = info.Usable && r.Absent(l.A.Switch) && r.Absent(l.B.Switch)
-		if found.Value = info; l.Floor != 0 {
-			found.ductless = []plannedLink{{plan.Wire{Port: port, Peer: l.B.Switch, PeerPort: l.B.Name}.Link(sw), info}}
+		if found.Value, found.rules = info, s.rules; l.Floor != 0 {
+			found.planned = []plannedLink{{plan.Wire{Port: port, Peer: l.B.Switch, PeerPort: l.B.Name}.Link(sw), info}}
 		}
 		return found
 	})

@@ -7,6 +7,7 @@ package lookup
 import (
 	"errors"
 	"fmt"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 )
@@ -23,8 +24,9 @@ func UnknownSwitch(name string) error {
 type Result[T any] struct {
 	Value T
 	Err   error
-	// ductless has the value's planned links whose ducts are yet to be read.
-	ductless []plannedLink
+	// planned has the value's links for [Detailed] to complete, and rules the version's.
+	planned []plannedLink
+	rules   evidence.Rules
 }
 
 // Lookup gives the query for a version, whose time in microseconds decides

@@ -94,7 +94,7 @@ func (n *Network) Links() []*pb.LinkInfo {
 	forEach(len(all), func(id int) {
 		l := n.plan.Link(uint32(id))
 		all[id] = n.wire(n.findPort(l.A, l.APort), l.From(l.A))
-		all[id].Ducts, all[id].Capacity = string(n.plan.Ducts(l)), uint64(n.plan.Capacity(uint32(id)))
+		Planned(all[id], n.plan, uint32(id))
 		all[id].Unvouched = all[id].Usable && n.absent[l.A] && n.absent[l.B]
 	})
 	unplanned := make([][]*pb.LinkInfo, len(n.ports))

@@ -33,16 +33,16 @@ func Named(name string) Lookup[Result[ident.Switch]] {
 	})
 }
 
-// Switch looks up a switch with its planned links, and then those that are up against the plan. [WithDucts] completes it.
+// Switch looks up a switch with its planned links, and then those that are up against the plan. [Detailed] completes it.
 func Switch(name string) Lookup[Result[*pb.SwitchInfo]] {
 	return about(name, func(r *fact.Reader, sw ident.Switch, now int64) Result[*pb.SwitchInfo] {
 		s := readerSource(r, now)
 		info := s.describeSwitch(sw, r.Stream(sw))
-		planned, ductless := map[string]plan.Wire{}, []plannedLink(nil)
+		planned, links := map[string]plan.Wire{}, []plannedLink(nil)
 		for _, w := range r.Wiring(sw) {
 			planned[w.Port] = w
 			link := s.wire(r.Port(sw, w.Port), w)
-			info.Links, ductless = append(info.Links, link), append(ductless, plannedLink{w.Link(sw), link})
+			info.Links, links = append(info.Links, link), append(links, plannedLink{w.Link(sw), link})
 		}
 		for _, p := range fact.PortsOf(sw, nil, fact.MaxPage)(r).Items {
 			if link := s.unplanned(p.Port, planned[p.Name]); link != nil {
@@ -53,7 +53,7 @@ func Switch(name string) Lookup[Result[*pb.SwitchInfo]] {
 		for _, l := range info.Links {
 			l.Unvouched = info.Absent && l.Usable && absent(r, l.B)
 		}
-		return Result[*pb.SwitchInfo]{Value: info, ductless: ductless}
+		return Result[*pb.SwitchInfo]{Value: info, planned: links, rules: s.rules}
 	})
 }
 

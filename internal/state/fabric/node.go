@@ -1,7 +1,6 @@
 package fabric
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -149,19 +148,6 @@ func (f *Fabric) TakesRules(sw ident.Switch) bool {
 // Has reports whether a switch has reported a fault.
 func (f *Fabric) Has(sw ident.Switch, kind segment.ConditionKind, port string) bool {
 	return f.node(sw).faults > 0 && f.faults[sw][segment.Condition{Kind: kind, Port: port}]
-}
-
-// Faults yields those that the switches of a loaded fabric have reported, in no order.
-func (f *Fabric) Faults() iter.Seq2[ident.Switch, segment.Condition] {
-	return func(yield func(ident.Switch, segment.Condition) bool) {
-		for sw, faults := range f.faults {
-			for c := range faults {
-				if !yield(sw, c) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // Unfiltering reports whether a switch loses all that it is to filter as a waypoint.

@@ -62,6 +62,12 @@ func (r *Reader) Ducts(l plan.Link) string {
 	return string(ducts)
 }
 
+// Capacity reads that of a planned link, which is 0 for no limit.
+func (r *Reader) Capacity(l plan.Link) plan.Rate {
+	capacity, _ := record(r, PlanKey(plan.CapacityKey(l)), plan.DecodeCapacity)
+	return capacity
+}
+
 // Standing reads the standing of a member of the roster in head.
 func (r *Reader) Standing(head *plan.Head, m ident.Member) Standing {
 	if head == nil || head.Roster.Member(m) == nil {

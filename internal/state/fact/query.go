@@ -72,6 +72,16 @@ func (r *Reader) Final(reads func()) {
 	r.blind = false
 }
 
+// ErrEarlierRelease is for a proof that is true as far as it goes, and is all that an earlier release gives.
+var ErrEarlierRelease = errors.New("it runs an earlier release, which cannot prove all of this answer; upgrade the controllers first")
+
+// MayEndHere says that an earlier release's proof lacks the reads that follow.
+func (r *Reader) MayEndHere() {
+	if r.mode == verifying && len(r.proof) == 0 {
+		r.fail(ErrEarlierRelease)
+	}
+}
+
 // provers keeps the buffers in which proofs grow.
 var provers = sync.Pool{New: func() any { return new(Reader) }}
 

@@ -61,14 +61,8 @@ func meanings(name string) []string {
 
 // DuctsAlike describes the pairs of ducts that may be one, such as 417 and 0417, or 417 and [417].
 func (n *Network) DuctsAlike() (pairs []string) {
-	names := map[string]bool{}
-	for _, l := range n.Links {
-		for _, name := range List(l.Ducts).Items() {
-			names[name] = true
-		}
-	}
 	first := map[string]string{}
-	for _, name := range slices.Sorted(maps.Keys(names)) {
+	for _, name := range n.ductNames() {
 		for _, meaning := range meanings(name) {
 			if other, seen := first[meaning]; !seen {
 				first[meaning] = name
@@ -78,6 +72,29 @@ func (n *Network) DuctsAlike() (pairs []string) {
 		}
 	}
 	return pairs
+}
+
+// placeholder matches what people and programs put in a cell that has no value.
+var placeholder = regexp.MustCompile(`(?i)^[\p{P}\p{S} ]*(n[./]? ?a|none|null|nil|nan|no|no duct|false|undefined|unknown|not (known|applicable|set)|tb[acd]|todo|empty|blank|missing)?[\p{P}\p{S} ]*$`)
+
+// DuctsForNone returns, quoted and in order, the names that seem to say that a link has no duct, such as n/a.
+func (n *Network) DuctsForNone() (names []string) {
+	for _, name := range n.ductNames() {
+		if placeholder.MatchString(name) {
+			names = append(names, strconv.Quote(name))
+		}
+	}
+	return names
+}
+
+func (n *Network) ductNames() []string {
+	names := map[string]bool{}
+	for _, l := range n.Links {
+		for _, name := range List(l.Ducts).Items() {
+			names[name] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(names))
 }
 
 // Meets reports whether two lists have a name in common.

@@ -20,6 +20,29 @@ func (c Column) MayNarrow() bool {
 	return (c.File == ServicesFile || c.File == PoliciesFile) && !prose.MatchString(foldHeading(c.Heading))
 }
 
+// These match the folded headings under which inventories keep a link's rate, and its shared risk groups.
+var (
+	rateHeading = regexp.MustCompile(`capacit|speed|bandwidth|throughput|\b(bw|(line|link|port|bit|data)?rate)\b|[kmgt](bps|bit|b/s)`)
+	ductHeading = regexp.MustCompile(`srlg|risk|conduit|trench|\bduct`)
+)
+
+// Mistaken returns the columns of links that are not read, and seem to hold the capacities or the ducts that no link has.
+// Each comes with the heading that would be read.
+func (n *Network) Mistaken() (columns []string) {
+	limited := slices.ContainsFunc(n.Links, func(l Link) bool { return l.Capacity != 0 })
+	ducted := slices.ContainsFunc(n.Links, func(l Link) bool { return l.Ducts != "" })
+	for _, c := range n.Unread {
+		switch heading := foldHeading(c.Heading); {
+		case c.File != LinksFile || prose.MatchString(heading):
+		case !limited && rateHeading.MatchString(heading):
+			columns = append(columns, c.String()+" for capacity, with values such as 10G")
+		case !ducted && ductHeading.MatchString(heading):
+			columns = append(columns, c.String()+" for duct")
+		}
+	}
+	return columns
+}
+
 // expected has the columns that are no surprise, though they are not read: those of an export.
 var expected = map[string][]string{
 	SwitchesFile: {"drained", "silent", "flowsfull"},

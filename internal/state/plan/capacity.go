@@ -29,6 +29,17 @@ func compareLimited(a, b limited) int {
 
 func (l limited) key() []byte { return append(numbered(capacityTag, uint32(l.sw)), l.port...) }
 
+// CapacityKey returns the key of the record that has a planned link's capacity, if it has one.
+func CapacityKey(l Link) []byte { return limited{sw: l.A, port: l.APort}.key() }
+
+// DecodeCapacity reads that record.
+func DecodeCapacity(value []byte) (Rate, error) {
+	if len(value) != 8 {
+		return 0, errors.New("malformed capacity")
+	}
+	return Rate(binary.BigEndian.Uint64(value)), nil
+}
+
 func (l limited) record() []byte { return binary.BigEndian.AppendUint64(nil, uint64(l.capacity)) }
 
 // HasCapacities reports whether any link has one.
@@ -91,9 +102,10 @@ func (p *Plan) editCapacities(edit *pb.PlanEdit) error {
 }
 
 func (l *loader) loadCapacity(key, value []byte) error {
-	if len(key) <= 5 || len(value) != 8 {
-		return errors.New("malformed capacity")
+	if len(key) <= 5 {
+		return errors.New("malformed key")
 	}
-	l.plan.limited = append(l.plan.limited, limited{ident.Switch(binary.BigEndian.Uint32(key[1:])), string(key[5:]), Rate(binary.BigEndian.Uint64(value))})
-	return nil
+	capacity, err := DecodeCapacity(value)
+	l.plan.limited = append(l.plan.limited, limited{ident.Switch(binary.BigEndian.Uint32(key[1:])), string(key[5:]), capacity})
+	return err
 }

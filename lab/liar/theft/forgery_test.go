@@ -162,7 +162,7 @@ func TestTwoStolenKeysCannotCertifyAFalseView(t *testing.T) {
 	s := newScene(t)
 	w1, e1 := s.boot("w1"), s.boot("e1")
 	v := s.falseView(w1, e1)
-	_, proof := fact.Prove(v.Tree(), lookup.WithDucts(lookup.Link("w1", "2"))(s.Plan.Founded()))
+	_, proof := fact.Prove(v.Tree(), lookup.Detailed(lookup.Link("w1", "2"), lookup.Provable)(s.Plan.Founded()))
 	header := cert.Header{Epoch: 1, Term: 1, Height: 1, Time: s.Plan.Founded(), Proposer: 1, Root: v.Root()}
 	// certify passes off votes of any kind as a commit certificate.
 	certify := func(h cert.Header, kind pb.VoteKind, signers ...cert.Signer) *pb.Certificate {
