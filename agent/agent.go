@@ -3,7 +3,7 @@
 // A [Driver] connects it to one kind of switch. The agent shakes hands with its neighbours over the
 // links themselves, signs what it observes, and sends each report to f+1 controllers until it
 // holds a certified receipt. It believes nothing that a controller cannot prove, and keeps nothing
-// on disk but its key and the list of controllers.
+// on disk but its key and the list of controllers. A driver may keep more, as that of Open vSwitch does its rules.
 package agent
 
 import (

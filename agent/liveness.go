@@ -8,7 +8,8 @@ import (
 
 // Echoed tells that the switch at the far end of a [Gate] has just shown, by itself, that it holds both tokens. If a
 // [TokenFencer] calls it once for each keep-alive that is missed, the gate stays open while the neighbour's agent is
-// dead. The link is reported down all the same, so it keeps the paths that it has and gets no new ones.
+// dead. The link is reported down all the same, so it gets no new paths. Those that cross it go on carrying, until the controllers
+// move the ones that need not pass that neighbour.
 func (a *Agent) Echoed(port string) {
 	if a.admit(port) {
 		a.post(false, func(m *reporter.Machine, now time.Time) { m.Echoed(now, port) })

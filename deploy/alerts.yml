@@ -270,7 +270,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: Syncs on {{ $labels.instance }} are slow, and each commit waits for three.
+          summary: Syncs on {{ $labels.instance }} are slow, and each commit waits for them.
           description: One sync in a hundred takes over 25 ms. Give the controller a faster disk, or one of its own.
       - alert: CairnOverloaded
         expr: max by (cluster, job, instance) (rate(cairn_refusals_total{job="cairn", reason="busy"}[2m])) > 0 and on (cluster, instance) cairn:target{job=""}

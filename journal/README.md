@@ -255,6 +255,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Trials and reviews
 
+- [contradictions-settled](contradictions-settled.md): What holds, where two documents disagreed.
 - [trial-of-room-and-archives](trial-of-room-and-archives.md): The fixes of placement, archives and outages, tried by a new tester.
 - [trial-of-the-edges](trial-of-the-edges.md): The fixes of ports and filters, tried with real packets.
 - [trial-of-the-commands-fixes](trial-of-the-commands-fixes.md): The fixes of commands and shared keys, tried by a new tester.

@@ -65,7 +65,7 @@ On ec47cc13, 1,040 jobs took 41 minutes on 32 cores. 977 passed, 55 showed known
 | `load/deadline-doubles` | A p99 of 503 ms, against 500. The drill's own clock was up to 104 ms late, which is under the queue's 250 ms for a stall. | Nothing. **It can fail again on a slow host.** |
 
 That last case was then played in turn with 17bc9f12 on another machine, whose host was busy at first. The p99s were 870, 270 and 161 ms for the release, and 399, 304 and 172 ms for ec47cc13.
-So the wait for five disks costs about a tenth there, and a busy host much more. The queue sees long stalls, but not a host that steadily takes a share of each core.
+So the wait for five disks costs about a tenth there, and a busy host much more. The queue saw long stalls, but not a host that steadily takes a share of each core. It now reads the kernel's count of that too. Like any stall, it only has a case that was late played again.
 
 The fuzzer of the client's replies also reported a hang. A reply with no version now makes a read with `From` wait for 10 s, which is the fuzzer's own limit. The target gives changed replies 2 s.
 

@@ -1,7 +1,8 @@
 // Package ovs runs a switch's agent on Open vSwitch, through its local sockets. No controller gets a connection to a bridge.
 //
 // An agent that carries services makes a bridge of Cairn's own, which has the ports that [Switch] adopts, and a bridge for each
-// filter. It reports the flows of the operator's bridge, and writes none. One that only reports needs no bridge but the operator's.
+// filter. It reports the flows of the operator's bridge, and adds only drops for a hand-over that is lost.
+// One that only reports needs no bridge but the operator's.
 package ovs
 
 import (

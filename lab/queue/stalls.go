@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -18,6 +19,8 @@ const (
 	beat = 50 * time.Millisecond
 	// A beat is a stall if it comes this late on a core, or waits this long for the disk.
 	lateCore, slowDisk = 250 * time.Millisecond, 500 * time.Millisecond
+	// stolen is how much of a core's second the host of a virtual machine must take, in however small pieces, for that to be a stall.
+	stolen = 100 * time.Millisecond
 	// A thread that only sleeps is served at once even on a crowded core. So once a second it works, for several of the kernel's turns.
 	spinEvery, spinFor = 20, 12 * time.Millisecond
 	// aftermath is for how long a stall's timeouts and backlog may be felt.
@@ -50,6 +53,11 @@ func watch(ctx context.Context, cores []int) (*stalls, error) {
 		_, _ = file.WriteAt([]byte{1}, 0) // Only the time that these take matters.
 		_ = file.Sync()
 	})
+	kernel, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil, err
+	}
+	go s.countStolen(ctx, kernel, cores)
 	pinned := make(chan error)
 	for _, core := range cores {
 		go func() {
@@ -76,6 +84,24 @@ func (s *stalls) keepBeat(ctx context.Context, core int, limit time.Duration, wo
 		due := last.Add(beat)
 		if last = time.Now(); last.Sub(due) > limit {
 			s.add(stall{span{due, last}, core})
+		}
+	}
+}
+
+func (s *stalls) countStolen(ctx context.Context, kernel procfs.FS, cores []int) {
+	for last, _ := kernel.Stat(); ctx.Err() == nil; { // A count that cannot be read shows no stall.
+		time.Sleep(time.Second)
+		next, _ := kernel.Stat()
+		s.addStolen(last, next, cores, time.Now())
+		last = next
+	}
+}
+
+func (s *stalls) addStolen(before, after procfs.Stat, cores []int, now time.Time) {
+	for _, core := range cores {
+		was, counted := before.CPU[int64(core)]
+		if lost := time.Duration((after.CPU[int64(core)].Steal - was.Steal) * float64(time.Second)); counted && lost > stolen {
+			s.add(stall{span{now.Add(-lost), now}, core})
 		}
 	}
 }

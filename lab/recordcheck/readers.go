@@ -31,9 +31,6 @@ var readers []*reader
 func connect(name string, key int, last byte, mirror *seat) *reader {
 	options := []client.Option{client.WithDial(dialFrom(netip.AddrFrom4([4]byte{10, 8, 0, last}))), client.WithAlarm(func(err error) {
 		if lie := new(client.LieError); errors.As(err, &lie) {
-			if beforeUpgrade() {
-				return // As the manual warns, a client may blame a server of another release.
-			}
 			add(&rec.Blamed, fmt.Sprintf("%s is called a liar by %s at %v: %v", lie.Controller, name, now(), lie.Err))
 		} else {
 			add(&rec.Alarms, fmt.Sprintf("client %s at %v: %v", name, now(), err))
