@@ -35,8 +35,8 @@ func (t table) Apply(changes []openflow.Change, _ ...openflow.Group) error {
 	return nil
 }
 
-func (table) SetMeter(openflow.Meter) error      { return nil }
-func (table) DeleteMeter(openflow.MeterID) error { return nil }
+func (table) Meters() ([]openflow.Meter, error)          { return nil, nil }
+func (table) ChangeMeters(...openflow.MeterChange) error { return nil }
 
 func somePorts(screened, blue bool, token byte) pipeline.Switch {
 	sw := pipeline.Switch{

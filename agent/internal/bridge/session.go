@@ -90,7 +90,7 @@ func (w *worker) connect(ctx context.Context, s *session) (err error) {
 			wake.Signal(w.due)
 		}
 	}
-	if s.control, err = daemon.Connect(ctx, layout.Bridge, saw, (*openflow.Conn).WatchGroups); err != nil {
+	if s.control, err = daemon.Connect(ctx, layout.Bridge, saw, (*openflow.Conn).WatchRequests); err != nil {
 		return err
 	}
 	release, err := s.control.Software()

@@ -27,18 +27,20 @@ type step struct {
 }
 
 func (p *pass) readNews() {
-	doubt := false
 	for _, event := range p.takeNews() {
 		switch e := event.(type) {
 		case openflow.GroupChange:
 			p.groups = nil
+		case openflow.MeterChange:
+			p.meters = nil
 		case openflow.Change:
 			key := e.Key()
 			switch held, has := p.held[key]; {
 			case e.Remove && has:
-				// A flow also goes with its meter, of which no word comes.
-				delete(p.held, key)
-				doubt = doubt || len(held.Others) > 0
+				// A flow also goes with its meter, of which word may come later.
+				if delete(p.held, key); len(held.Others) > 0 {
+					p.meters = nil
+				}
 			case !e.Remove && (!has || !held.Equal(e.Flow)):
 				if p.held[key] = e.Flow; !p.wanted.flows[key].Equal(e.Flow) {
 					p.Foreign = append(p.Foreign, e.Flow)
@@ -47,11 +49,6 @@ func (p *pass) readNews() {
 				continue
 			}
 			p.wanted.changed[key] = true
-		}
-	}
-	if doubt {
-		for id := range p.meters {
-			p.meters[id] = openflow.Meter{}
 		}
 	}
 }
@@ -86,29 +83,7 @@ func (p *pass) run() {
 	if p.apply(slices.Concat(removals, replacements, additions), groups...) != nil {
 		p.piecemeal(removals, replacements, additions, groups)
 	}
-	for id := range p.meters {
-		if _, wanted := meters[id]; !wanted {
-			p.deleteMeter(id)
-		}
-	}
-}
-
-// setMeters deletes one that the bridge will not change, since its flows must not pass at a former rate.
-func (p *pass) setMeters(wanted map[openflow.MeterID]openflow.Meter) {
-	for id, m := range wanted {
-		switch {
-		case p.meters[id] == m || p.failure != nil:
-		case p.note(p.bridge.SetMeter(m)) == nil:
-			p.meters[id] = m
-		default:
-			p.deleteMeter(id)
-		}
-	}
-}
-
-func (p *pass) deleteMeter(id openflow.MeterID) {
-	_ = p.note(p.bridge.DeleteMeter(id))
-	delete(p.meters, id)
+	p.deleteMeters(func(m openflow.Meter) bool { return meters[m.ID].ID == 0 })
 }
 
 // piecemeal follows a refused bundle. Nothing new comes until all that is not wanted has gone, which needs no room.

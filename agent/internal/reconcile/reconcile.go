@@ -10,8 +10,8 @@ import (
 // Bridge is what a Reconciler writes to. An [openflow.Conn] is one.
 type Bridge interface {
 	Apply([]openflow.Change, ...openflow.Group) error
-	SetMeter(openflow.Meter) error
-	DeleteMeter(openflow.MeterID) error
+	Meters() ([]openflow.Meter, error)
+	ChangeMeters(...openflow.MeterChange) error
 }
 
 // Reconciler serves one connection to a bridge. Saw may be called at any time, and the other methods on one goroutine.
@@ -21,7 +21,7 @@ type Reconciler struct {
 	// held has the bridge's flows by key, and refused the keys of those that it would not take.
 	held    map[string]openflow.Flow
 	refused map[string]bool
-	// meters and groups are those that have been written, unless they are in doubt. A meter is then zero.
+	// meters and groups are the bridge's, or nil while they are in doubt.
 	meters map[openflow.MeterID]openflow.Meter
 	groups []openflow.Group
 
@@ -46,7 +46,7 @@ func New(bridge Bridge, wanted *Wanted) *Reconciler {
 	return r
 }
 
-// Saw takes a change of the bridge's flows or groups, whoever made it. Those of a pass are best all told before the next.
+// Saw takes a change of the bridge's flows, groups or meters, whoever made it. Those of a pass are best all told before the next.
 func (r *Reconciler) Saw(e openflow.Event) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -64,7 +64,7 @@ func (r *Reconciler) takeNews() []openflow.Event {
 // Reload forgets all that it knows of the bridge, and lists its flows. The next pass looks at every one.
 func (r *Reconciler) Reload(list func() []openflow.Flow) {
 	r.takeNews()
-	r.held, r.refused, r.meters, r.groups = map[string]openflow.Flow{}, map[string]bool{}, map[openflow.MeterID]openflow.Meter{}, nil
+	r.held, r.refused, r.meters, r.groups = map[string]openflow.Flow{}, map[string]bool{}, nil, nil
 	for _, f := range list() {
 		key := f.Key()
 		r.held[key], r.wanted.changed[key] = f, true

@@ -19,13 +19,15 @@ const tables = 3
 type bridge struct {
 	*testing.T
 	flows  map[string]openflow.Flow
-	meters map[openflow.MeterID]bool
+	meters map[openflow.MeterID]openflow.Meter
 	// fastest, unless 0, is the highest rate that a meter may have.
 	fastest uint32
 	limits  [tables]int
 	wanted  map[string]openflow.Flow
 	// bundles counts those that were offered.
 	bundles int
+	// batches has the size of each change of meters.
+	batches []int
 }
 
 // A flow with this cookie is never taken.
@@ -39,7 +41,7 @@ func (b *bridge) Apply(changes []openflow.Change, _ ...openflow.Group) error {
 		switch {
 		case c.Remove:
 			delete(next, c.Key())
-		case c.Cookie == malformed || len(c.Others) > 0 && !b.meters[1]:
+		case c.Cookie == malformed || len(c.Others) > 0 && b.meters[1].ID == 0:
 			return openflow.Error{Type: 2}
 		case !replaces && count(next, c.Table) >= b.limits[c.Table]:
 			return openflow.Error{Type: 5, Code: 1}
@@ -61,15 +63,24 @@ func (b *bridge) wantOnlyWanted() {
 	}
 }
 
-func (b *bridge) SetMeter(m openflow.Meter) error {
-	if b.fastest != 0 && m.Rate > b.fastest {
-		return openflow.Error{Type: 12, Code: 6}
-	}
-	b.meters[m.ID] = true
-	return nil
+func (b *bridge) Meters() ([]openflow.Meter, error) {
+	return slices.Collect(maps.Values(b.meters)), nil
 }
 
-func (b *bridge) DeleteMeter(id openflow.MeterID) error { delete(b.meters, id); return nil }
+func (b *bridge) ChangeMeters(changes ...openflow.MeterChange) (refusal error) {
+	b.batches = append(b.batches, len(changes))
+	for _, c := range changes {
+		switch _, has := b.meters[c.ID]; {
+		case c.Command == openflow.DeleteMeter:
+			delete(b.meters, c.ID)
+		case has != (c.Command == openflow.ModifyMeter), b.fastest != 0 && c.Rate > b.fastest:
+			refusal = openflow.Error{Type: 12}
+		default:
+			b.meters[c.ID] = c.Meter
+		}
+	}
+	return refusal
+}
 
 func count(flows map[string]openflow.Flow, table uint8) (n int) {
 	for _, f := range flows {
@@ -85,7 +96,7 @@ func flow(table, port int, cookie uint64) openflow.Flow {
 }
 
 func newBridge(t *testing.T, limit int) (*bridge, *reconcile.Wanted, *reconcile.Reconciler) {
-	b := &bridge{T: t, flows: map[string]openflow.Flow{}, meters: map[openflow.MeterID]bool{}, wanted: map[string]openflow.Flow{}, limits: [tables]int{limit, limit, limit}}
+	b := &bridge{T: t, flows: map[string]openflow.Flow{}, meters: map[openflow.MeterID]openflow.Meter{}, wanted: map[string]openflow.Flow{}, limits: [tables]int{limit, limit, limit}}
 	w := reconcile.NewWanted()
 	return b, w, reconcile.New(b, w)
 }
@@ -190,16 +201,36 @@ func TestAPolicerThatTheBridgeWillNotChangeGoes(t *testing.T) {
 	b.wanted[f.Key()], b.fastest = f, 10
 	w.Set("rule", []openflow.Flow{f})
 	w.Police("rule", openflow.Meter{ID: 1, Rate: 10})
-	if result := must.Get(r.Pass()); result.Written != 1 || !b.meters[1] {
+	if result := must.Get(r.Pass()); result.Written != 1 || b.meters[1].ID == 0 {
 		t.Fatal(result)
 	}
 	w.Police("rule", openflow.Meter{ID: 1, Rate: 11})
-	if result := must.Get(r.Pass()); result.Refusal == nil || b.meters[1] {
+	if result := must.Get(r.Pass()); result.Refusal == nil || len(b.meters) > 0 {
 		t.Fatal("the meter keeps its former rate")
 	}
 	clear(b.flows)
 	r.Saw(openflow.Change{Flow: f, Remove: true})
 	if must.Get(r.Pass()); !r.Lacking()["rule"] || len(b.flows) > 0 {
 		t.Error("the rule does without its meter")
+	}
+}
+
+func TestOnlyMetersThatDifferAreWrittenAndThoseAtOnce(t *testing.T) {
+	const many = 1000
+	b, w, r := newBridge(t, 1)
+	for i := range many {
+		w.Police(strconv.Itoa(i), openflow.Meter{ID: openflow.MeterID(i + 1), Rate: 10})
+	}
+	must.Get(r.Pass())
+	right := maps.Clone(b.meters)
+	r = reconcile.New(b, w)
+	must.Get(r.Pass())
+	for _, id := range []openflow.MeterID{7, many + 1} {
+		b.meters[id] = openflow.Meter{ID: id, Rate: 99}
+		r.Saw(openflow.MeterChange{Meter: openflow.Meter{ID: id}})
+		must.Get(r.Pass())
+	}
+	if len(right) != many || !maps.Equal(b.meters, right) || !slices.Equal(b.batches, []int{many, 1, 1}) {
+		t.Errorf("batches of %v have left %d meters, and %v", b.batches, len(b.meters), b.meters[7])
 	}
 }

@@ -40,12 +40,13 @@ type Conn struct {
 
 // answer is what a switch has said to the messages before a barrier.
 type answer struct {
-	entries  []Flow
-	counts   []Count
-	ports    portCounts
-	meters   meterCounts
-	software software
-	refusal  error
+	entries    []Flow
+	counts     []Count
+	ports      portCounts
+	meters     meterCounts
+	meterTable meterTable
+	software   software
+	refusal    error
 }
 
 // Open greets a switch, and takes over the socket even if that fails. It calls handle with each
@@ -120,6 +121,9 @@ func (c *Conn) read(in *bufio.Reader) error {
 			case meterCounts:
 				maps.Copy(e, next.meters)
 				next.meters = e
+			case meterTable:
+				next.meterTable = append(next.meterTable, e...)
+				continue
 			case portCounts:
 				maps.Copy(e, next.ports)
 				next.ports = e
@@ -178,6 +182,13 @@ func (c *Conn) ask(build func(xid uint32) []byte) (answer, error) {
 func (c *Conn) call(build func(xid uint32) []byte) error {
 	_, err := c.ask(build)
 	return err
+}
+
+// tell sends one message, and returns once the switch has dealt with it.
+func (c *Conn) tell(kind messageType, body []byte) error {
+	c.calling.Lock()
+	defer c.calling.Unlock()
+	return c.call(func(xid uint32) []byte { return appendMessage(nil, kind, xid, body) })
 }
 
 // List returns a table's flows that have at least the conditions of a match. The switch does nothing else meanwhile.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 )
 
-// Event is what a switch tells of: a [PortChange], a [Change] of its flows, a [GroupChange], or a [Frame].
+// Event is what a switch tells of: a [PortChange], a [Change] of its flows, a [GroupChange], a [MeterChange], or a [Frame].
 type Event interface{ event() }
 
 func (PortChange) event() {}
@@ -114,6 +114,8 @@ func decode(m message) ([]Event, error) {
 		return parsePortCounts(b[8:])
 	case be.Uint16(b) == multipartMeterCounts:
 		return parseMeterCounts(b[8:])
+	case be.Uint16(b) == multipartMeters:
+		return parseMeters(b[8:])
 	case be.Uint16(b) == multipartTables:
 		return parseSizes(b[8:])
 	}

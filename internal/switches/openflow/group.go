@@ -51,24 +51,29 @@ type GroupChange struct{ ID GroupID }
 
 func (GroupChange) event() {}
 
-// WatchGroups asks for every [GroupChange] from now on, and for no word of ports, frames or expired flows.
-func (c *Conn) WatchGroups() error {
-	const frames, ports, expiries, requests, ofGroups = 1, 3, 5, 11, 1
+// WatchRequests asks for every [GroupChange] and [MeterChange] from now on, and for no word of ports, frames or expired flows.
+func (c *Conn) WatchRequests() error {
+	const frames, ports, expiries, requests, ofGroups, ofMeters = 1, 3, 5, 11, 1, 2
 	mask := func(kind uint16, bits uint32) []byte { return item(kind, pack(bits)) }
 	c.calling.Lock()
 	defer c.calling.Unlock()
 	return c.call(func(xid uint32) []byte {
-		return appendMessage(nil, typeSetAsync, xid, slices.Concat(mask(frames, 0), mask(ports, 0), mask(expiries, 0), mask(requests, ofGroups)))
+		return appendMessage(nil, typeSetAsync, xid, slices.Concat(mask(frames, 0), mask(ports, 0), mask(expiries, 0), mask(requests, ofGroups|ofMeters)))
 	})
 }
 
 // parseForwarded decodes the copy of another connection's request.
 func parseForwarded(b []byte) ([]Event, error) {
-	if messageType(b[1]) != typeGroupMod {
+	kind := messageType(b[1])
+	if kind != typeGroupMod && kind != typeMeterMod {
 		return nil, nil
 	}
 	if len(b) < headerSize+8 {
 		return nil, errTruncated
 	}
-	return []Event{GroupChange{GroupID(be.Uint32(b[headerSize+4:]))}}, nil
+	command, id := be.Uint16(b[headerSize:]), be.Uint32(b[headerSize+4:])
+	if kind == typeMeterMod {
+		return []Event{MeterChange{Meter{ID: MeterID(id)}, MeterCommand(command)}}, nil
+	}
+	return []Event{GroupChange{GroupID(id)}}, nil
 }

@@ -52,6 +52,7 @@ const (
 	multipartTables      = 3
 	multipartPortCounts  = 4
 	multipartMeterCounts = 9
+	multipartMeters      = 10
 	multipartPorts       = 13
 	multipartMonitor     = 16
 

@@ -80,7 +80,7 @@ func (n *network) lose(dice *rand.Rand, stage pipeline.Stage, probes []probe, pl
 			err = s.conn.Apply(nil, openflow.NoGroup(openflow.AllGroups))
 		}
 		if err == nil && lostMeters[s] {
-			err = s.conn.DeleteMeter(programs[s].Meters[0].ID)
+			err = s.conn.ChangeMeters(openflow.MeterChange{Meter: programs[s].Meters[0], Command: openflow.DeleteMeter})
 		}
 		return err
 	})

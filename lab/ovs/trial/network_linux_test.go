@@ -356,10 +356,15 @@ func (s *node) differences(flows []openflow.Flow) (changes []openflow.Change, _ 
 
 // install makes the bridge hold a program, and nothing in its cache from before.
 func (s *node) install(ctx context.Context, p pipeline.Program) error {
+	held, err := s.conn.Meters()
+	var missing []openflow.MeterChange
 	for _, m := range p.Meters {
-		if err := s.conn.SetMeter(m); err != nil {
-			return err
+		if !slices.Contains(held, m) {
+			missing = append(missing, openflow.MeterChange{Meter: m, Command: openflow.DeleteMeter}, openflow.MeterChange{Meter: m, Command: openflow.AddMeter})
 		}
+	}
+	if err = cmp.Or(err, s.conn.ChangeMeters(missing...)); err != nil {
+		return err
 	}
 	changes, err := s.differences(p.Flows)
 	if err != nil || len(changes) == 0 {
