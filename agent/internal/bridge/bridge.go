@@ -8,8 +8,8 @@
 // and reports it once the datapath's cache has followed. Package layout keeps the bridges and ports in the database.
 // The operator's bridge and the filters' are reported too. The first gets only holds, and a filter gets only [pipeline.FilterFlows] and [pipeline.Needs.Flows].
 //
-// All but a session outlives a restart of Open vSwitch. The decided table and the tickets are in a file, and the links' tokens
-// in the bridge's flows, so a restart of the agent loses no packet. Neither outlasts the machine's boot.
+// All but a session outlives a restart of Open vSwitch. The decided table, the tickets and the links' neighbours are in a file, and
+// the links' tokens in the bridge's flows, so a restart of the agent loses no packet. Neither outlasts the machine's boot.
 package bridge
 
 import (
@@ -197,7 +197,7 @@ func assemble(c Config) (*worker, *agent.Agent, error) {
 		kept.Update, faults = newUpdate(), nil
 	}
 	d := driver{newBook(kept, due), newPorts(c.BFD, due, faults), newProbes(), r, newOperator(foreign.IngressFilter, foreign.WaypointFilter)}
-	d.restored = c.ReportOnly // So no gate of an earlier run stays open.
+	d.restored, d.kept = c.ReportOnly, kept.Neighbours // So no gate of an earlier run stays open.
 	a, err := c.newAgent(d, d)
 	if err != nil {
 		file.close()

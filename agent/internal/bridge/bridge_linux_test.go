@@ -13,6 +13,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
@@ -37,6 +38,7 @@ func TestOnRealBridges(t *testing.T) {
 		{"an agent's restart loses no packet", agentRestart},
 		{"a restart of the database loses none", databaseRestart},
 		{"a restart of the daemon needs no decision", daemonRestart},
+		{"a restart of both keeps the neighbours", doubleRestart},
 		{"a full table", fullTable},
 		{"a filter that is lost", lostFilter},
 		{"an appliance that is lost is not skipped", lostAppliance},
@@ -101,6 +103,18 @@ func foreignChanges(n *network) {
 		})
 		n.awaitPackets()
 	}
+	meters := func() []string {
+		return slices.Sorted(slices.Values(strings.Fields(n.ofctl("a", "dump-meters cairn"))))
+	}
+	right, link := meters(), n.agents["a"].look().Ports["fw"].Number
+	for _, change := range []string{
+		fmt.Sprintf("mod-meter cairn meter=%d,pktps,burst,bands=type=drop,rate=9000,burst_size=1000", link),
+		fmt.Sprintf("mod-meter cairn meter=%d,pktps,burst,bands=type=drop,rate=2000,burst_size=1000,type=drop,rate=9,burst_size=9", link),
+		"add-meter cairn meter=7,kbps,bands=type=drop,rate=1",
+	} {
+		n.ofctl("a", change)
+		n.until("the undoing of "+change, func() bool { return slices.Equal(meters(), right) })
+	}
 	n.awaitCondition("a", segment.ForeignFlows, "", true)
 	if log := must.Get(os.ReadFile(filepath.Join(n.Logs, "agent-a.log"))); !strings.Contains(string(log), "priority=65535") {
 		n.Errorf("the foreign flow is not in the log:\n%s", log)
@@ -163,6 +177,23 @@ func daemonRestart(n *network) {
 	n.until("the link to be down", func() bool { return n.status("to-b").State == fabric.Stopped })
 	must.Pass(n, n.Bridges["b"].Boot(n.Context()))
 	n.awaitPackets()
+}
+
+// With no controller to ask, a gate opens only for the neighbour that its link remembers.
+func doubleRestart(n *network) {
+	neighbour := n.stance("b", "fw").Neighbour
+	must.Pass(n, n.agents["b"].stop())
+	n.Bridges["b"].Crash()
+	must.Pass(n, n.Bridges["b"].Boot(n.Context()))
+	w, a, err := completed(n.config("b", wire.NoBFD))
+	must.Pass(n, err)
+	alone := &lone{TB: n.T, rules: make(chan struct{}, 1<<8)}
+	alone.serve(w.serve, a)
+	gates := w.ports.Gates()
+	alone.stop()
+	if n.start("b"); neighbour == "" || !slices.Equal(gates, []agent.Gate{{Port: "fw", Neighbour: neighbour}}) {
+		n.Errorf("the agent starts with the gates %v", gates)
+	}
 }
 
 func fullTable(n *network) {

@@ -96,7 +96,8 @@ func (ps *ports) eachLink(change func(name string, p *port)) {
 	}
 }
 
-// restore takes up the notes in the flows that an earlier run left, the first time that it is called.
+// restore takes up the notes in the flows that an earlier run left, the first time that it is called. A link whose note has gone
+// with a restart of the bridge gets only its neighbour, for whom its gate can open with no quorum.
 func (ps *ports) restore(flows []openflow.Flow) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -104,6 +105,9 @@ func (ps *ports) restore(flows []openflow.Flow) {
 		return
 	}
 	ps.restored = true
+	for name, p := range ps.named {
+		ps.alter(p, func(l *wire.Link) { l.SetGate(agent.Gate{Neighbour: ps.kept[name]}) })
+	}
 	for _, f := range flows {
 		n, _ := f.Match.Number(openflow.InPort)
 		if p := ps.named[ps.names[openflow.PortNumber(n)]]; p != nil && f.Table == uint8(pipeline.Admit) && len(f.Actions) > 0 {

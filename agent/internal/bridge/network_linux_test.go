@@ -162,12 +162,16 @@ func (n *network) id(name string) ident.Switch {
 // start runs a switch's agent.
 func (n *network) start(name string) *running { return n.startWith(name, wire.NoBFD) }
 
-func (n *network) startWith(name string, bfd time.Duration) *running {
+func (n *network) config(name string, bfd time.Duration) Config {
 	log := must.Get(n.OpenLog("agent-" + name))
-	c := Config{
+	return Config{
 		Agent:  agent.Config{Key: n.Cluster.Switches[n.id(name)], Trust: n.Cluster.Lineage(), KeepAlive: agent.MaxKeepAlive},
 		Switch: n.at(name), State: filepath.Join(n.Bridges[name].Folder(), "state"), BFD: bfd, Log: slog.New(slog.NewTextHandler(log, nil)),
 	}
+}
+
+func (n *network) startWith(name string, bfd time.Duration) *running {
+	c := n.config(name, bfd)
 	w, _, err := completed(c)
 	must.Pass(n, err)
 	d := driver{w.book, w.ports, w.probes, w.report, w.operator}

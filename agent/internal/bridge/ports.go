@@ -35,8 +35,9 @@ type ports struct {
 	// named has the adopted ports, and names those that have a number.
 	named map[string]*port
 	names map[openflow.PortNumber]string
-	// restored says that the links have taken up what an earlier run left.
+	// restored says that the links have taken up what an earlier run left, and kept has the neighbours that were in its file.
 	restored bool
+	kept     map[string]string
 	// remembered has the neighbours of the gates that are shut.
 	remembered []agent.Gate
 	// cutInAlarm says that since the last look a link has stopped answering the echoes that stand in for its BFD.
@@ -95,7 +96,7 @@ func (ps *ports) setLayout(l *layout.Layout) {
 		}
 		if adopted.Number != 0 {
 			ps.names[adopted.Number] = name
-			ps.alter(ps.named[name], func(l *wire.Link) { l.SetPort(adopted.MTU, adopted.Resets) })
+			ps.alter(ps.named[name], func(l *wire.Link) { l.SetPort(wire.PortMTU(adopted.MTU, adopted.Unsized), adopted.Resets) })
 		}
 		ps.settle(name)
 	}
@@ -179,8 +180,10 @@ func (ps *ports) setState(name string, is openflow.Port) {
 type sight struct {
 	*layout.Layout
 	// present has those that the bridge has, and whether each is lit.
-	present    map[string]bool
-	links      map[string]wire.Stance
+	present map[string]bool
+	links   map[string]wire.Stance
+	// neighbours has those of all links, present or not.
+	neighbours map[string]string
 	cutInAlarm bool
 }
 
@@ -190,9 +193,12 @@ func unreadable(p openflow.Port) bool { return p.Address == [6]byte{} && !p.NoFo
 func (ps *ports) look() sight {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	s := sight{ps.layout, make(map[string]bool, len(ps.named)), map[string]wire.Stance{}, ps.cutInAlarm}
+	s := sight{ps.layout, make(map[string]bool, len(ps.named)), map[string]wire.Stance{}, map[string]string{}, ps.cutInAlarm}
 	ps.cutInAlarm = false
 	for name, p := range ps.named {
+		if p.link != nil {
+			s.neighbours[name] = p.link.Stance().Neighbour
+		}
 		if p.Number == 0 {
 			continue
 		}

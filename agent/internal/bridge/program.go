@@ -232,9 +232,9 @@ func (p *program) compile(key string) {
 	p.counters.Note(key, p.entries[key].item, flows, policer.ID)
 }
 
-// state returns all that a next run needs.
+// state returns its part of what a next run needs.
 func (p *program) state() state {
-	s := state{update{Set: make(map[string]string, len(p.entries)), Adjacencies: p.sw.Adjacencies}, &p.sw.Tickets}
+	s := state{Update: update{Set: make(map[string]string, len(p.entries)), Adjacencies: p.sw.Adjacencies}, Tickets: &p.sw.Tickets}
 	for key, e := range p.entries {
 		s.Update.Set[key] = e.value
 	}

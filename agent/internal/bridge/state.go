@@ -25,7 +25,11 @@ type state struct {
 	Update update
 	// Tickets is nil if they are as before.
 	Tickets *pipeline.Tickets
+	// Neighbours has, by port, whom each link's gate last opened for. Only a whole state has them.
+	Neighbours map[string]string
 }
+
+func newState() state { return state{Update: newUpdate(), Tickets: new(pipeline.Tickets)} }
 
 const bootPath = "/proc/sys/kernel/random/boot_id"
 
@@ -51,7 +55,7 @@ func makeStateFolder(path string) error {
 }
 
 func openState(path string, log *slog.Logger) (*stateFile, state, error) {
-	kept := state{newUpdate(), new(pipeline.Tickets)}
+	kept := newState()
 	boot, err := os.ReadFile(bootPath)
 	if err = cmp.Or(err, makeStateFolder(path)); err != nil {
 		return nil, kept, err
@@ -62,7 +66,7 @@ func openState(path string, log *slog.Logger) (*stateFile, state, error) {
 	}
 	if err := f.read(&kept); err != nil {
 		log.Error("the switch carries no service until the controllers have sent its rules again", "file", path, "error", err)
-		kept = state{newUpdate(), new(pipeline.Tickets)}
+		kept = newState()
 	}
 	return f, kept, nil
 }
@@ -96,6 +100,9 @@ func (f *stateFile) read(kept *state) error {
 		}
 		if next.Update.Adjacencies != nil {
 			kept.Update.Adjacencies = next.Update.Adjacencies
+		}
+		if next.Neighbours != nil {
+			kept.Neighbours = next.Neighbours
 		}
 		kept.Tickets = cmp.Or(next.Tickets, kept.Tickets)
 	}

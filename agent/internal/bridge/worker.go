@@ -31,6 +31,8 @@ type worker struct {
 	due      chan struct{}
 	file     *stateFile
 	program  *program
+	// neighbours has those that are in the file.
+	neighbours map[string]string
 	// unlaid has the keys of the entries that were last reported gone though they are decided, and conditions those that were reported.
 	unlaid, conditions map[string]bool
 	// waypointFails says that it has failed a rule, and has not been mended since.
@@ -134,10 +136,18 @@ func (w *worker) prepare(s *session, news update, here *site, first bool) error 
 	if reissued {
 		change.Tickets = &p.sw.Tickets
 	}
-	if whole := first || news.Adjacencies != nil; whole || reissued || !news.empty() {
-		w.file.write(change, whole, p.state)
+	if whole := first || news.Adjacencies != nil || !maps.Equal(w.neighbours, here.neighbours); whole || reissued || !news.empty() {
+		w.neighbours = here.neighbours
+		w.file.write(change, whole, w.state)
 	}
 	return nil
+}
+
+// state returns all that a next run needs.
+func (w *worker) state() state {
+	s := w.program.state()
+	s.Neighbours = w.neighbours
+	return s
 }
 
 // reserveZones keeps the database's count of zones ahead of the tickets'. A run with no state goes on from there, and so does not give

@@ -122,8 +122,9 @@ type Port struct {
 	Use
 	// Number is 0 while the bridge lacks the very port that was adopted, and TwinNumber while it lacks the twin.
 	Number, TwinNumber openflow.PortNumber
-	// MTU is 0 for a tunnel. Resets counts the changes of its carrier.
+	// Resets counts the changes of its carrier. Unsized says that it has no MTU, as a tunnel has none.
 	MTU, Resets int
+	Unsized     bool
 }
 
 // recordKey is that of the record, among the root's external_ids.

@@ -106,8 +106,8 @@ func (l *Link) review() {
 }
 
 // SetPort takes what the database says of the port: its MTU, and how often its carrier has changed.
-func (l *Link) SetPort(mtu, resets int) {
-	l.width.Own, l.stance.Resets = uint16(min(mtu, MaxProbe)), uint32(resets)
+func (l *Link) SetPort(mtu uint16, resets int) {
+	l.width.Own, l.stance.Resets = mtu, uint32(resets)
 	l.review()
 }
 

@@ -1,9 +1,25 @@
 package wire
 
-import "github.com/cairn-sdn/cairn/agent/internal/frame"
+import (
+	"math"
+
+	"github.com/cairn-sdn/cairn/agent/internal/frame"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
+)
 
 // MaxProbe is the largest MTU that is tried: an OpenFlow message holds little more.
 const MaxProbe = 65_000
+
+// unsized stands for the MTU of a port that has none.
+const unsized = math.MaxUint16
+
+// PortMTU returns a port's MTU as frames bear it.
+func PortMTU(mtu int, hasNone bool) uint16 {
+	if hasNone {
+		return unsized
+	}
+	return uint16(min(mtu, MaxProbe))
+}
 
 // A circuit between two ports may pass less than they do, and then loses every full-size packet and no keep-alive. So the
 // agents send each other probes that are padded to the lesser of the two ports' MTUs, as IS-IS pads its hellos. Every frame
@@ -28,8 +44,13 @@ type Width struct {
 	probe, farProbe uint8
 }
 
-// MTU returns the lesser of the two ports', or 0 if one is not known.
-func (w Width) MTU() uint16 { return min(w.Own, w.far) }
+// MTU returns the lesser of the two ports', or 0 if one is not known. Between two that have none, such as tunnels, it is what a link needs.
+func (w Width) MTU() uint16 {
+	if lesser := min(w.Own, w.far); lesser != unsized {
+		return lesser
+	}
+	return pipeline.LinkMTU
+}
 
 func (w Width) proved() bool { return w.widest > 0 && w.widest >= w.MTU() }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/agent/internal/frame"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 )
 
 // circuit joins two ports, and passes frames up to an MTU.
@@ -41,8 +42,11 @@ func (c *circuit) want(t *testing.T, opens, stays bool, complaints int) {
 
 func TestAGateNeedsACircuitAsWideAsTheLesserPort(t *testing.T) {
 	const untilNarrow = probeEvery * (narrowAfter + 1)
-	for _, ports := range [][2]uint16{{1504, 1504}, {1500, 9000}, {9004, 9004}} {
+	for _, ports := range [][2]uint16{{1504, 1504}, {1500, 9000}, {9004, 9004}, {unsized, 9004}, {unsized, unsized}} {
 		need := int(min(ports[0], ports[1]))
+		if need == unsized {
+			need = pipeline.LinkMTU
+		}
 		c := &circuit{ends: [2]Width{{Own: ports[0]}, {Own: ports[1]}}, mtu: need - 1}
 		c.exchange(2)
 		c.want(t, false, true, 0)
