@@ -9,6 +9,7 @@ import (
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
+	"github.com/cairn-sdn/cairn/agent/internal/netdev"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 )
 
@@ -35,58 +36,29 @@ type device struct {
 	master, lower uint32
 }
 
-func parseDevice(message []byte) (d device, _ error) {
-	list, err := attributes(message, unix.SizeofIfInfomsg)
-	if err != nil {
-		return d, err
+func parseDevice(message []byte) (device, error) {
+	l, err := netdev.Parse(message)
+	d := device{
+		index: l.Index, name: portName(l.Name), address: l.Address, master: l.Master,
+		light:       l.Flags&unix.IFF_UP != 0 && l.Flags&unix.IFF_LOWER_UP != 0,
+		plain:       l.Medium == unix.ARPHRD_ETHER && slices.Contains(plainKinds, l.Kind),
+		enslaved:    l.MasterKind != "" && l.MasterKind != "vrf",
+		sink:        l.Medium == unix.ARPHRD_LOOPBACK || l.Kind == "dummy",
+		noARP:       l.Flags&unix.IFF_NOARP != 0,
+		noIPv6:      isSet(nested(nested(l.Families, unix.AF_INET6), unix.IFLA_INET6_CONF), disableIPv6At),
+		xdp:         slices.ContainsFunc(nested(l.XDP, unix.IFLA_XDP_ATTACHED), func(mode byte) bool { return mode != 0 }),
+		privateVLAN: isSet(nested(nested(l.Families, unix.AF_INET), unix.IFLA_INET_CONF), privateVLANAt),
 	}
-	medium, flags, kind := binary.NativeEndian.Uint16(message[2:]), binary.NativeEndian.Uint32(message[8:]), ""
-	var link uint32
-	masterKind, linksElsewhere := "", false
-	for list.Next() {
-		switch list.Type() {
-		case unix.IFLA_MASTER:
-			d.master = list.Uint32()
-		case unix.IFLA_LINK:
-			link = list.Uint32()
-		case unix.IFLA_LINK_NETNSID:
-			linksElsewhere = true
-		case unix.IFLA_IFNAME:
-			d.name = portName(list.String())
-		case unix.IFLA_ADDRESS:
-			copy(d.address[:], list.Bytes())
-		case unix.IFLA_XDP:
-			d.xdp = slices.ContainsFunc(nested(list.Bytes(), unix.IFLA_XDP_ATTACHED), func(mode byte) bool { return mode != 0 })
-		case unix.IFLA_AF_SPEC:
-			d.noIPv6 = isSet(nested(nested(list.Bytes(), unix.AF_INET6), unix.IFLA_INET6_CONF), disableIPv6At)
-			d.privateVLAN = isSet(nested(nested(list.Bytes(), unix.AF_INET), unix.IFLA_INET_CONF), privateVLANAt)
-		case unix.IFLA_LINKINFO:
-			list.Nested(func(info *netlink.AttributeDecoder) error {
-				for info.Next() {
-					switch info.Type() {
-					case unix.IFLA_INFO_KIND:
-						kind = info.String()
-					case unix.IFLA_INFO_SLAVE_KIND:
-						masterKind = info.String()
-					}
-				}
-				return nil
-			})
-		}
+	if l.MasterKind == "bridge" {
+		d.bridge = l.Master
 	}
-	d.index, d.light = binary.NativeEndian.Uint32(message[4:]), flags&unix.IFF_UP != 0 && flags&unix.IFF_LOWER_UP != 0
-	d.noARP = flags&unix.IFF_NOARP != 0
-	d.plain, d.sink = medium == unix.ARPHRD_ETHER && slices.Contains(plainKinds, kind), medium == unix.ARPHRD_LOOPBACK || kind == "dummy"
-	if d.enslaved = masterKind != "" && masterKind != "vrf"; masterKind == "bridge" {
-		d.bridge = d.master
+	if l.Kind != "veth" {
+		d.lower = l.Link
 	}
-	if kind != "veth" && !linksElsewhere {
-		d.lower = link
+	if l.Kind == "macvlan" || l.Kind == "ipvlan" {
+		d.parent = l.Link
 	}
-	if kind == "macvlan" || kind == "ipvlan" {
-		d.parent = d.lower
-	}
-	return d, list.Err()
+	return d, err
 }
 
 // These are the places of disable_ipv6 and proxy_arp_pvlan among an interface's settings for their families.

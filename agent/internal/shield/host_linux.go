@@ -12,6 +12,8 @@ import (
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/cairn-sdn/cairn/agent/internal/netdev"
 )
 
 // Host is a network namespace. The zero one is this program's.
@@ -168,45 +170,12 @@ func (h Host) dump(kind netlink.HeaderType, family byte, headerSize int) ([]netl
 	}
 }
 
-func parseDevice(message []byte) (d Device, _ error) {
-	list, err := netlink.NewAttributeDecoder(message[unix.SizeofIfInfomsg:])
-	if err != nil {
-		return d, err
-	}
-	var link uint32
-	info, linksElsewhere := map[uint16]string{}, false
-	each := func(do func(*netlink.AttributeDecoder)) {
-		list.Nested(func(inner *netlink.AttributeDecoder) error {
-			for inner.Next() {
-				do(inner)
-			}
-			return nil
-		})
-	}
-	for list.Next() {
-		switch list.Type() {
-		case unix.IFLA_IFNAME:
-			d.Name = list.String()
-		case unix.IFLA_PROP_LIST:
-			each(func(a *netlink.AttributeDecoder) { d.Aliases = append(d.Aliases, a.String()) })
-		case unix.IFLA_MASTER:
-			d.Master = list.Uint32()
-		case unix.IFLA_LINK:
-			link = list.Uint32()
-		case unix.IFLA_LINK_NETNSID:
-			linksElsewhere = true
-		case unix.IFLA_LINKINFO:
-			each(func(a *netlink.AttributeDecoder) { info[a.Type()] = a.String() })
-		}
-	}
-	d.Index = binary.NativeEndian.Uint32(message[4:])
-	d.Bonded = info[unix.IFLA_INFO_SLAVE_KIND] == "bond" || info[unix.IFLA_INFO_SLAVE_KIND] == "team"
-	d.Bridged = info[unix.IFLA_INFO_SLAVE_KIND] == "bridge"
-	switch info[unix.IFLA_INFO_KIND] { // Other kinds, such as veth, mean something else by their link.
+func parseDevice(message []byte) (Device, error) {
+	l, err := netdev.Parse(message)
+	d := Device{Index: l.Index, Name: l.Name, Aliases: l.Aliases, Master: l.Master, Bonded: l.MasterKind == "bond" || l.MasterKind == "team", Bridged: l.MasterKind == "bridge"}
+	switch l.Kind { // Other kinds, such as veth, mean something else by their link.
 	case "vlan", "macvlan", "macvtap", "ipvlan", "ipvtap", "macsec":
-		if !linksElsewhere {
-			d.Lower = link
-		}
+		d.Lower = l.Link
 	}
-	return d, list.Err()
+	return d, err
 }

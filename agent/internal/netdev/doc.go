@@ -1,0 +1,2 @@
+// Package netdev reads what Linux says of a network interface.
+package netdev
