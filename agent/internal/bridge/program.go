@@ -221,8 +221,7 @@ func (p *program) compile(key string) {
 			policer, _ = p.compiler.Policer(&item)
 		}
 	case segment.Backup:
-		flows = make([]openflow.Flow, 1)
-		flows[0], err = pipeline.BackupFlow(&item)
+		flows, err = p.compiler.BackupFlows(&item)
 	}
 	if delete(p.refused, key); err != nil {
 		p.refused[key], flows = err, nil

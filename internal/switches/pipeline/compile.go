@@ -31,15 +31,15 @@ func Compile(sw Switch) (Program, error) {
 	laid := map[string]bool{}
 	for i := range sw.Table.Backups {
 		b := &sw.Table.Backups[i]
-		f, err := BackupFlow(b)
-		if err == nil && laid[f.Key()] {
+		flows, err := c.BackupFlows(b)
+		if err == nil && laid[b.Entry().Key] {
 			err = errors.New("an earlier backup is for the same packets")
 		}
 		if err != nil {
 			p.Refused = append(p.Refused, Refusal{Backup: b, Cause: err})
 			continue
 		}
-		p.Flows, laid[f.Key()] = append(p.Flows, f), true
+		p.Flows, laid[b.Entry().Key] = append(p.Flows, flows...), true
 	}
 	return p, nil
 }
@@ -49,7 +49,7 @@ func Compile(sw Switch) (Program, error) {
 //   - [Compiler.Base] and [Compiler.Parts] depend on the ports, which of them are mixed, the adjacencies and their members.
 //   - [Compiler.RuleFlows] depends on the rule, its tickets, the ports of its circuits and filters, and the claims within its own.
 //     So the compiler still serves for a rule whose Send or Deliver has changed since it was made.
-//   - [BackupFlow] depends on the backup alone.
+//   - [Compiler.BackupFlows] depends on the backup and the kind of datapath.
 type Compiler struct {
 	sw        Switch
 	claims    claims

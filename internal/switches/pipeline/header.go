@@ -19,7 +19,7 @@ import (
 // 32 nibbles in the context, and that frame's cursor in the index field.
 //
 // A backup's last 15 nibbles are in an MPLS header and its address. Writing those reads nothing of the leg's header, so all the
-// services on a backup with no wrapper share the datapath's cache entries.
+// services on a backup with no wrapper share the datapath's cache entries. [Compiler.BackupFlows] says when it is a wrapper alone.
 const (
 	legRoom, wrapperRoom, labelRoom = 20, 32, 15
 	// widestHop is in nibbles. No hop is split between two headers.
@@ -170,13 +170,21 @@ func bears(l segment.Leg, p segment.Payload) match {
 	}
 }
 
-// pushBackup wraps a frame in a backup's headers. The token that it came with is wiped, since the backup's switches must not learn it.
+// leaveHeader comes before a backup's. The token that the frame came with is wiped, since the backup's switches must not learn it.
+func leaveHeader() actions { return actions{openflow.EthSrcBits.Load(0), spread.MoveTo(entropy)} }
+
+// pushNSHBackup wraps a frame in one wrapper, which must hold all a backup's hops.
+func pushNSHBackup(hops segment.Hops) actions {
+	return pushWrappers(append([]path{{}}, pack(hops, wrapperRoom)...), onBackup.Into(1))
+}
+
+// pushBackup wraps a frame in a backup's headers.
 func pushBackup(hops segment.Hops) actions {
 	headers, labelBits := pack(hops, labelRoom), openflow.MPLSLabelBits.Len()
 	words := headers[0].words
 	return slices.Concat(
 		actions{
-			openflow.EthSrcBits.Load(0), spread.MoveTo(entropy), openflow.Encap(openflow.MPLS),
+			openflow.Encap(openflow.MPLS),
 			openflow.MPLSLabelBits.Load(uint64(words[1] & (1<<labelBits - 1))), openflow.MPLSTTLBits.Load(uint64(words[1] >> labelBits)),
 		},
 		pushEthernet(headers[0], onBackup.Into(1)|wraps.Into(1)|class.Into(uint64(words[0]))), pushWrappers(headers, onBackup.Into(1)))

@@ -223,6 +223,9 @@ func (c *Compiler) send(ch *chain, r *segment.Rule) error {
 	if r.Send == nil {
 		return nil
 	}
+	if c.sw.Kernel {
+		ch.do(startsLeg.Load(1))
+	}
 	if r.Payload.Prefix.IsValid() {
 		ch.do(openflow.Decap(openflow.NextHeader))
 	} else if c.sw.addsSpareTags() {

@@ -83,6 +83,8 @@ var (
 	failed = openflow.Register(4).Low(16)
 	// lookingAhead is set while the hop after the failed one is read.
 	lookingAhead = openflow.Register(5).Low(1)
+	// startsLeg says that this switch has put the packet on its leg. Only the kernel's datapath has it, and no flow matches both it and lookingAhead.
+	startsLeg = openflow.Register(5).Run(1, 1)
 	// takesFragments is [Filter.Fragments], and shown is the port or protocol that [Visible], [Protocol] or [Legible] looks at.
 	takesFragments = openflow.Register(6).Low(1)
 	shown          = openflow.Register(7).Low(16)

@@ -136,16 +136,25 @@ func choose(links []Link) actions {
 	return actions{outPort.LoadFirstLive(numbers...), lastResort.Load(uint64(numbers[0])), Send.next()}
 }
 
-// BackupFlow returns a backup's one flow, which depends on nothing else.
-func BackupFlow(b *segment.Backup) (openflow.Flow, error) {
+// BackupFlows returns a backup's flows, which depend on nothing else but the kind of datapath.
+//
+// Linux cannot cut a packet into segments once it has MPLS round a frame. So there a leg's first switch, which gets such packets
+// from hosts and from cards that merge them, uses NSH if one header holds the backup.
+func (c *Compiler) BackupFlows(b *segment.Backup) ([]openflow.Flow, error) {
 	if err := b.Check(); err != nil {
-		return openflow.Flow{}, err
+		return nil, err
 	}
 	var next uint64
 	if b.Next != 0 {
 		next = codeOf(b.Next)
 	}
-	return Backup.permit(
-		match{failed.Is(codeOf(b.Failed)), code.Is(next), ofType(openflow.TypeNSH), address{}.with(class, uint64(b.Class)).field()},
-		slices.Concat(pushBackup(b.Hops), actions{lookingAhead.Load(0)}, nextHop(), actions{openflow.Exit()})...), nil
+	turn := func(push actions, more ...openflow.Field) openflow.Flow {
+		return Backup.permit(
+			append(more, failed.Is(codeOf(b.Failed)), code.Is(next), ofType(openflow.TypeNSH), address{}.with(class, uint64(b.Class)).field()),
+			slices.Concat(leaveHeader(), push, actions{lookingAhead.Load(0)}, nextHop(), actions{openflow.Exit()})...)
+	}
+	if !c.sw.Kernel || b.Hops.Size() > wrapperRoom {
+		return []openflow.Flow{turn(pushBackup(b.Hops))}, nil
+	}
+	return []openflow.Flow{turn(pushBackup(b.Hops), startsLeg.Is(0)), turn(pushNSHBackup(b.Hops), startsLeg.Is(1))}, nil
 }
