@@ -138,6 +138,34 @@ func TestARuleForAPortBindsItsLinesWhileTheAgentIsDead(t *testing.T) {
 	known.Wrong(t, "added-rule-waits-for-agent", s.to.has(barred), false, true)
 }
 
+func TestATagOf8021adEntersNoVLANOnABridgeThatReadsTwo(t *testing.T) {
+	s := &screenedLine{lone: newLone(t)}
+	must.Pass(t, s.bridge.Change(t.Context(), "set Open_vSwitch . other_config:vlan-limit=2"))
+	for _, name := range []string{sender, "red", "blue"} {
+		s.adopt(name, layout.Use{Role: layout.Tenant})
+	}
+	line := func(service uint32, vlan segment.VLAN, to string) segment.Rule {
+		return segment.Rule{
+			Service: service, Ingress: &segment.Circuit{Port: sender, VLAN: vlan}, Screen: new(segment.Inspection),
+			Deliver: &segment.Delivery{Circuit: segment.Circuit{Port: to, VLAN: segment.WholePort}},
+		}
+	}
+	s.decide(line(1, segment.Untagged, "blue"), line(2, 7, "red"))
+	red := s.listen("red", openPort)
+	const forged, sound = 1, 2
+	// The second sound frame comes after a forged one that has met the rule.
+	for _, last := range []int{sound + 1, sound} {
+		s.until(func() bool {
+			s.size = forged - 1
+			s.send("06:00:00:00:00:09", "88a80007")
+			s.size = last - 1
+			s.send("06:00:00:00:00:09", "81000007")
+			return red.has(last)
+		})
+	}
+	known.Wrong(t, "802.1ad-tag-enters-vlan", red.has(forged), false, true)
+}
+
 func TestALostIngressFilterIsReportedWithItsPort(t *testing.T) {
 	s := site{sight: sight{Layout: &layout.Layout{Ingress: true, Waypoint: true, Handover: true, HandoverFiltered: true, Ports: map[string]layout.Port{
 		"p": {Use: layout.Use{Role: layout.Tenant, Filtered: true}, Number: pipeline.LastPort},

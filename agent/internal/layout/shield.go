@@ -66,19 +66,20 @@ func (sw Switch) raise(ctx context.Context, host shield.Host) error {
 
 // shielded returns the devices by which tenants' frames may come.
 func (s *survey) shielded() shield.Ports {
-	p := shield.Ports{Closed: map[string]bool{}, Switched: map[string]bool{}}
+	p := shield.Ports{Closed: map[string]bool{}, Marked: map[string]bool{}, Switched: map[string]bool{}}
 	for _, name := range slices.Concat([]string{Bridge, IngressBridge, WaypointBridge}, FilterCables[0][:], FilterCables[1][:]) {
 		p.Closed[name] = false
 	}
 	for name := range s.interfaces {
 		p.Switched[name] = true
 	}
-	for name := range s.record.Ports {
+	for name, a := range s.record.Ports {
 		switch i, exists := s.interfaces[name]; {
 		case !exists:
 			p.Closed[name] = s.userspace()
 		case i.Type == "" || i.Type == "system":
 			p.Closed[name] = s.bridges[i.bridge].DatapathType == userspaceType
+			p.Marked[name] = a.Role == Tenant && !p.Closed[name]
 		case i.ownsDevice() || i.Type == "afxdp" || i.Type == "afxdp-nonpmd":
 			p.Closed[name] = false
 		}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/tools"
 	"github.com/cairn-sdn/cairn/lab/ovs/outside"
@@ -159,6 +160,26 @@ func TestTheSwitchsLinuxIsKeptOffAdoptedPorts(t *testing.T) {
 				s.wantOpen("after the release", send)
 			})
 		}
+	}
+}
+
+// CI runs this on both datapaths.
+func TestTheTablesAreMarkingTagsOf8021adJustForTheKernelsDatapath(t *testing.T) {
+	s := besiege(t, testbed.Datapath())
+	s.cable()
+	number := s.adopt("cable", tenant).Number
+	mark := pipeline.Dot1ADMark
+	if testbed.InUserSpace() {
+		mark = 0
+	}
+	f := s.datagram()
+	for vlan, frame := range map[int]outside.Frame{7: f.TaggedAs(outside.Dot1AD, 7), 8: f.Tagged(8), 9: f.TaggedAs(outside.Dot1AD, 5).Tagged(9), 10: f.Tagged(5).TaggedAs(outside.Dot1AD, 10)} {
+		match := fmt.Sprintf("in_port=%d,dl_vlan=%d,pkt_mark=%d", number, vlan, map[int]int{7: mark, 10: mark}[vlan])
+		must.Get(s.bridge.Flows(t.Context(), "add-flow cairn %s,actions=drop", match))
+		must.Await(t, match, func() bool {
+			must.Pass(t, s.customer.Put("cable", frame))
+			return !strings.Contains(must.Get(s.bridge.Flows(t.Context(), "dump-flows cairn %s", match)), "n_packets=0,")
+		})
 	}
 }
 

@@ -7,6 +7,7 @@
 //	            and they come after the kernel's datapath has taken its frames.
 //	netdev      drops every frame of a tapped device once Open vSwitch has its copy. That covers other protocols, and a bridge or
 //	            a macvlan on the device. It would starve the kernel's datapath, and older kernels drop a chain with its device.
+//	            On a tenant's port of that datapath it only marks frames of 802.1ad, as [pipeline.Dot1ADMark] says.
 //	bridge      drops what a bridge of Linux would send by a tapped device.
 package shield
 
@@ -20,6 +21,8 @@ import (
 type Ports struct {
 	// Closed has the devices by name, and whether Open vSwitch only taps each. They need not exist.
 	Closed map[string]bool
+	// Marked has those of them that bring tenants' frames to the kernel's datapath.
+	Marked map[string]bool
 	// Switched has the names of all Open vSwitch's interfaces.
 	Switched map[string]bool
 }
@@ -75,8 +78,8 @@ const longestName = 15
 // drops is the content of the tables. Each list is in order.
 type drops struct {
 	// Linux takes no IP or ARP from these, and sends none to those.
-	from, to []string
-	tapped   Devices
+	from, to       []string
+	tapped, marked Devices
 }
 
 func (p Ports) drops(devices Devices) (d drops) {
@@ -100,11 +103,13 @@ func (p Ports) drops(devices Devices) (d drops) {
 		}
 		if p.Closed[name] && !feedsPort {
 			d.tapped = append(d.tapped, device)
+		} else if p.Marked[name] {
+			d.marked = append(d.marked, device)
 		}
 	}
 	d.from = append(d.from, d.to...)
 	slices.Sort(d.from)
 	slices.Sort(d.to)
 	slices.SortFunc(d.tapped, func(a, b Device) int { return cmp.Compare(a.Index, b.Index) })
-	return drops{slices.Compact(d.from), slices.Compact(d.to), slices.CompactFunc(d.tapped, func(a, b Device) bool { return a.Index == b.Index })}
+	return drops{slices.Compact(d.from), slices.Compact(d.to), slices.CompactFunc(d.tapped, func(a, b Device) bool { return a.Index == b.Index }), d.marked}
 }

@@ -55,7 +55,29 @@ func MixedPorts(rules []segment.Rule, ports map[string]Port) map[string]bool {
 	return mixed
 }
 
+// Dot1ADMark is what the driver has Linux add to the mark of a frame whose outer tag is one of 802.1ad, before the kernel's datapath takes
+// it from a tenant's port. That datapath's cache takes one type of inner tag for the other, so a spare tag tells nothing there.
+const Dot1ADMark = 1 << dot1ADBit
+
+const dot1ADBit = 30
+
+var markedDot1AD = openflow.MarkBits.Run(dot1ADBit, 1)
+
+// checksTags reports whether a port's tagged frames go by [Dot1Q].
 func (c *Compiler) checksTags(port string) bool { return c.sw.Mixed[port] && c.sw.tellsTags() }
+
+// tenantFlows are admitFlows for an adopted port. [Dot1ADMark] goes no further, since a tunnel's routes or the operator's flows might go by it.
+func (c *Compiler) tenantFlows(name string) []openflow.Flow {
+	p := c.sw.Ports[name]
+	if c.sw.Kernel && c.sw.Mixed[name] {
+		return p.admitFlows(false, markedDot1AD.Is(0))
+	}
+	flows := p.admitFlows(c.checksTags(name))
+	for i := 0; c.sw.Kernel && i < len(flows); i++ {
+		flows[i].Actions = slices.Insert(flows[i].Actions, 0, markedDot1AD.Load(0))
+	}
+	return flows
+}
 
 // admitFlows hand each of the port's frames that meets some conditions to the tenants, or to the twin.
 func (p Port) admitFlows(mixed bool, conditions ...openflow.Field) (flows []openflow.Flow) {

@@ -117,7 +117,7 @@ func (c *Compiler) portParts() (parts []Part) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.sw.Ports)) {
 		p := c.sw.Ports[name]
-		parts = append(parts, Part{[]string{name}, append(p.admitFlows(c.checksTags(name)), p.MTU.edgeFlows(p.Number)...)})
+		parts = append(parts, Part{[]string{name}, append(c.tenantFlows(name), p.MTU.edgeFlows(p.Number)...)})
 	}
 	return parts
 }

@@ -32,7 +32,7 @@ type Switch struct {
 	Kernel, TwoTags bool
 }
 
-// tellsTags says that the bridge can tell a tag of 802.1Q from one of 802.1ad. The kernel's cache takes one type of inner tag for the other.
+// tellsTags says that flows can tell a tag of 802.1Q from one of 802.1ad with no [Dot1ADMark].
 func (sw *Switch) tellsTags() bool { return !sw.Kernel && !sw.TwoTags }
 
 // addsSpareTags says that a line's tagged frames need [Spare], and that it would not push a tag of theirs out.

@@ -10,7 +10,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/ovs/outside"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
@@ -151,6 +150,13 @@ func tellsKindsOfTagsApart(n *network) {
 	local := service{number: 8, from: end{"a.blue", 8}, to: end{"a.red", 18}, way: "a"}
 	native := service{number: 9, from: end{"a.shared", segment.Untagged}, to: end{"e.red", 19}, prefix: red.prefix, way: usualWay}
 	screened := service{number: 10, from: end{"a.red", segment.Untagged}, to: end{"e.red", 20}, prefix: red.prefix, way: usualWay}
+	if a := n.switches["a"]; !testbed.InUserSpace() { // The agent's tables do this.
+		n.check(a.Exec(n.Context(), "nft add table netdev cairn"))
+		for port := range a.Ports {
+			n.check(a.Exec(n.Context(), "nft add chain netdev cairn on_%s { type filter hook ingress device %[1]s priority 0 ; }", port))
+			n.check(a.Exec(n.Context(), "nft add rule netdev cairn on_%s ether type 8021ad meta mark set %d", port, pipeline.Dot1ADMark))
+		}
+	}
 	n.add(blue, tagged, local, native, screened, red)
 	n.apply()
 	n.operate("a", "br0", fmt.Sprintf("in_port=%d,dl_vlan=%d,udp,tp_dst=443,actions=output:%d", sharedTwin, sharedVLAN, uplinkPort))
@@ -173,11 +179,6 @@ func tellsKindsOfTagsApart(n *network) {
 		probes = append(probes, p)
 	}
 	n.expect(probes...)
-	if !testbed.InUserSpace() {
-		n.reach(append(probes, probe{from: "a.blue", frame: f.TaggedAs(outside.Dot1AD, 7)})...)
-		known.Wrong(n.T, "802.1ad-tag-enters-vlan", len(n.takeStrays()) > 0, false, true)
-		return
-	}
 	n.expect(append(probes,
 		probe{from: "a.blue", frame: f.TaggedAs(outside.Dot1AD, 7)}, probe{from: "a.blue", frame: f.TaggedAs(outside.Dot1AD, 8)}, probe{from: "a.blue", frame: labelled.TaggedAs(outside.Dot1AD, 8)},
 		probe{from: "a.blue", frame: f.Tagged(5).TaggedAs(outside.Dot1AD, 8)}, probe{from: "a.red", frame: f.TaggedAs(outside.Dot1AD, 100)}, probe{from: "a.shared", frame: f.TaggedAs(outside.Dot1AD, sharedVLAN)})...)
