@@ -10,4 +10,7 @@ On the kernel's datapath such a reload also deletes the [guards against misread 
 
 **Not fixed.** A lease on those flows would leak for its length, and stop every such line whenever an agent is down, as in an upgrade.
 
+Nor can the operator's own flow judge the frame. For that its source must be the port's, so the customer's 48 bits must be kept across the filter. A patch port clears the registers, the stack and the connection's fields, and the mark has no room.
+A copy with the port's source can be judged, but its verdict cannot get back to the frame: neither an `exit` nor an error passes back through a patch port. Nothing else in a bridge runs when a flow is added. So load such a filter with `replace-flows`, which fails shut.
+
 **Test.** `TestARuleForAPortBindsItsLinesWhileTheAgentIsDead` in agent/internal/bridge, which is expected to fail.

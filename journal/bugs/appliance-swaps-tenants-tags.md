@@ -11,4 +11,7 @@ With either tenant in another prefix none is, nor with the addresses alone.
 
 **Open.** Only a pair of ports for each tenant would stop it. Keep such tenants to the waypoint's filter, where the packet's mark says whose it is.
 
+A keyed hash of the packet in its addresses would not help, since both tenants can send the same packet. A mark inside the IP packet would change what the appliance judges.
+Refusing tenants whose prefixes overlap would stop those that [work at a sound appliance](appliance-mixes-overlapping-tenants.md), and private prefixes are the usual case.
+
 **Test.** The case `ovs/appliance-swaps-tenants-tags`.

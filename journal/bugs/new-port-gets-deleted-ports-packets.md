@@ -37,6 +37,7 @@ Two commands are safe only by the time between them. The agent's commands shut t
 | Ask for a high datapath number | The database has no column for it. From memory, and not tried: the daemon deletes a port that `dpctl/add-if` has added and no bridge has. |
 | Forbid the transaction | Only a bridge holds a strong reference to a port, so no row of Cairn's can veto its deletion. |
 | Empty the cache when the port goes | The agent hears of it no sooner than the daemon's own revalidators do. |
+| Tell the two ports apart with nftables | In user space the daemon's socket gets a frame before any hook does, and sends with no mark. |
 
 **Open,** for one `ovs-vsctl` command that deletes an adopted port and adds any other.
 
