@@ -900,8 +900,8 @@ type HomeMessage struct {
 	Ping    *PingOrder `protobuf:"bytes,15,opt,name=ping,proto3" json:"ping,omitempty"`
 	// With an echo: how many switches the plan has. The more, the less each sends in an outage.
 	Switches uint32 `protobuf:"varint,16,opt,name=switches,proto3" json:"switches,omitempty"`
-	// With a proof, if the plan promises more than 500 ms: how far behind the newest version
-	// that may be while the controller gives credit.
+	// With a proof: how far behind the newest version that may be while the controller gives credit,
+	// if that is more than 500 ms.
 	LagMs         uint32 `protobuf:"varint,17,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

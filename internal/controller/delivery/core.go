@@ -108,6 +108,7 @@ type state struct {
 	plan          *plan.Plan
 	lineage       *cert.Lineage
 	writableUntil time.Time
+	freshUntil    time.Time
 	unable        []ident.Member
 	trip          time.Duration
 	trail         trail
@@ -117,6 +118,15 @@ type state struct {
 
 func (st *state) writable(now time.Time) bool {
 	return st.latest != nil && now.Before(st.writableUntil)
+}
+
+// lag returns how far the latest version may be behind the newest while the controller takes writes. It does that
+// for a promise after its head was confirmed, and, as when its peers' disks are slow, while its proofs trail that head by up to two more.
+func (st *state) lag(now time.Time) time.Duration {
+	if now.Before(st.freshUntil) {
+		return st.promise()
+	}
+	return 3 * st.promise()
 }
 
 func (st *state) promise() time.Duration {
@@ -146,6 +156,7 @@ func (c *Core) Follow(e *replica.Effects) (advance bool) {
 func (st *state) after(e *replica.Effects) *state {
 	next := *st
 	next.lineage, next.writableUntil, next.unable, next.trip = e.Status.Lineage, e.Status.WritableUntil, e.Status.Unable, e.Status.QuorumTrip
+	next.freshUntil = e.Status.FreshUntil
 	next.trail = st.trail.with(e.Saved)
 	for _, commit := range slices.Backward(e.Saved) {
 		if commit.Head.Certificate != nil {

@@ -9,15 +9,20 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-func TestUnderALongPromiseAProofSaysHowOldItMayBe(t *testing.T) {
-	for promise, want := range map[time.Duration]uint32{plan.DefaultLatency: 0, 10 * time.Second: 30_000} {
+func TestAProofSaysHowOldItMayBe(t *testing.T) {
+	for _, c := range []struct {
+		promise  time.Duration
+		trailing bool
+		want     uint32
+	}{{plan.DefaultLatency, false, 0}, {plan.DefaultLatency, true, 1500}, {10 * time.Second, false, 10_000}, {10 * time.Second, true, 30_000}} {
 		o := newOffice(t, 1)
-		must.Pass(t, o.Change(&pb.PlanEdit{Promise: plan.WirePromise(promise, 2*plan.DefaultRate)}))
+		must.Pass(t, o.Change(&pb.PlanEdit{Promise: plan.WirePromise(c.promise, 2*plan.DefaultRate)}))
+		o.trailing = c.trailing
 		o.run(2 * tick)
 		o.report(0, 0)
 		o.save(1)
-		if got := o.wantReceipt(0).LagMs; got != want {
-			t.Errorf("under a promise of %v it says %d ms", promise, got)
+		if got := o.wantReceipt(0).LagMs; got != c.want {
+			t.Errorf("%+v: it says %d ms", c, got)
 		}
 	}
 }

@@ -29,7 +29,9 @@ type office struct {
 	core *delivery.Core
 	now  time.Time
 	// stale and unable are what the replica says, and carried and refusals what it will say next.
-	stale    bool
+	stale bool
+	// trailing has it take writes, though it is not fresh.
+	trailing bool
 	unable   []ident.Member
 	carried  []replica.Carried
 	refusals []replica.Refusal
@@ -73,6 +75,9 @@ func (o *office) run(d time.Duration) {
 		o.now = o.now.Add(tick)
 		_, switches := o.Commit(o.now)
 		e := o.Effects(switches, o.now.Add(time.Hour))
+		if o.trailing {
+			e.Status.FreshUntil = time.Time{}
+		}
 		if o.stale {
 			e.Status.WritableUntil = time.Time{}
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -48,6 +49,7 @@ type Reply struct {
 	message  *pb.HomeMessage
 	state    *state
 	epoch    uint64 // the switch's
+	lag      time.Duration
 	receipt  bool
 	greedy   bool
 	scopes   []*pb.RecordScope
@@ -72,9 +74,8 @@ func (r *Reply) Message() *pb.HomeMessage {
 	if !r.state.knows(r.To) {
 		return m
 	}
-	// It takes writes for a promise after its head was confirmed, and while its proofs trail that head by up to two more.
-	if promise := r.state.promise(); promise > plan.DefaultLatency && (r.receipt || len(r.scopes) > 0) {
-		m.LagMs = uint32(3 * promise.Milliseconds()) //nolint:gosec // A promise is a minute at most.
+	if r.lag > plan.DefaultLatency && (r.receipt || len(r.scopes) > 0) {
+		m.LagMs = uint32(r.lag.Milliseconds()) //nolint:gosec // A promise is a minute at most.
 	}
 	if r.receipt {
 		m.Receipt = v.prover().Append(nil, r.To)
@@ -111,7 +112,7 @@ func (s *shard) reply(a *account, path Path) *Reply {
 		return s.newReply(a, path)
 	}
 	r := &all[len(all)-1]
-	r.message.Credit = s.giveCredit(a)
+	r.message.Credit, r.lag = s.giveCredit(a), s.lag(s.now)
 	return r
 }
 
@@ -119,7 +120,7 @@ func (s *shard) newReply(a *account, path Path) *Reply {
 	wait := s.retryAfter()
 	a.quietUntil = s.now.Add(wait)
 	s.out.Replies = append(s.out.Replies, Reply{
-		To: a.sw, Path: path, state: s.state, epoch: a.epoch, greedy: a.work.Ahead(s.now) > greedyAhead,
+		To: a.sw, Path: path, state: s.state, epoch: a.epoch, lag: s.lag(s.now), greedy: a.work.Ahead(s.now) > greedyAhead,
 		message: &pb.HomeMessage{Credit: s.giveCredit(a), RetryAfterMs: uint32(wait.Milliseconds())}, //nolint:gosec // It is a few seconds.
 	})
 	return &s.out.Replies[len(s.out.Replies)-1]

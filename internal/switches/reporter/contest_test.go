@@ -11,7 +11,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -164,9 +163,11 @@ func TestUnderALongPromiseOldBootsContestNoKey(t *testing.T) {
 	}
 }
 
-// Under the default promise a home states no lag, though its proofs may trail by 1.5 s while its peers' disks are slow.
+// Under the default promise a home's proofs may trail by 1.5 s while its peers' disks are slow. It then says so.
 func TestAHomeThatTrailsByThreePromisesContestsNoKey(t *testing.T) {
-	known.Wrong(t, "long-promise-contests-own-key", contestedByOldBoots(t, 4, 300*time.Millisecond, 0), false, true)
+	if contestedByOldBoots(t, 4, 300*time.Millisecond, 1500) {
+		t.Error("the key is contested")
+	}
 }
 
 // contestedByOldBoots restarts an agent at some intervals. Its honest home then proves a version from before that, and states a lag.

@@ -14,6 +14,6 @@ func (n *Notary) Effects(switches []ident.Switch, writableUntil time.Time) *repl
 	head := durable.Head{View: v.View, Header: v.Header, Certificate: v.Proof.GetCertificate()}
 	return &replica.Effects{
 		Saved:  []replica.Commit{{Head: head, Switches: switches, CaughtUp: switches == nil}},
-		Status: replica.Status{Lineage: n.Ring.Lineage(), WritableUntil: writableUntil},
+		Status: replica.Status{Lineage: n.Ring.Lineage(), FreshUntil: writableUntil, WritableUntil: writableUntil},
 	}
 }
