@@ -133,6 +133,9 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, chores *chor
 	began := time.Now()
 	self, err := Identify(conf)
 	if err != nil {
+		if !passOnRemoval(ctx, conf, parts, log) {
+			return nil
+		}
 		return err
 	}
 	limit, err := web.OpenFileLimit()

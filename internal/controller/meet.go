@@ -72,7 +72,7 @@ func (c *controller) meetOthers(ctx context.Context) error {
 func (c *controller) keepMeeting(ctx context.Context, m cert.Member, known *cert.Lineage, tried func()) {
 	member := known.Roster().WithKey(c.config.Key.Public().Array()) != nil
 	told := c.status.Load().Lost
-	_, heard := c.mesh.Meet(ctx, m, known)
+	heard := c.mesh.Meet(ctx, m, known).Heard
 	tried()
 	for {
 		wait, unbegun := meetEvery, member && known.BeforeOrder() != nil && c.status.Load().Newest == nil
@@ -85,7 +85,7 @@ func (c *controller) keepMeeting(ctx context.Context, m cert.Member, known *cert
 		apart := member && !slices.ContainsFunc(c.mesh.Links(), func(l mesh.Link) bool { return l.Key == m.Key.Public().Array() && l.Connected })
 		if lost := c.status.Load().Lost; !heard || unbegun || apart || lost != told {
 			told = lost
-			_, heard = c.mesh.Meet(ctx, m, known)
+			heard = c.mesh.Meet(ctx, m, known).Heard
 		}
 	}
 }

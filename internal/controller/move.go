@@ -62,7 +62,7 @@ func (c *controller) unlessMoved(ctx context.Context, known *cert.Lineage, failu
 	newest := known
 	for _, m := range c.acquaintances(known) {
 		asking.Go(func() {
-			proven, _ := c.mesh.Meet(ctx, m, known)
+			proven := c.mesh.Meet(ctx, m, known).Proven
 			mu.Lock()
 			defer mu.Unlock()
 			if proven.Roster().Epoch > newest.Roster().Epoch {

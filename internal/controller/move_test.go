@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/controller"
@@ -114,5 +115,32 @@ func TestAnUnwritableTrustFileEndsNoController(t *testing.T) {
 	c.stop("c2")
 	if got := must.Get(config.ReadTrust(filepath.Join(folder, "c2"))).Roster().Epoch; got != 2 {
 		t.Errorf("the trust file is of epoch %d", got)
+	}
+}
+
+// The one that a change removes may be the only one in reach that has seen the change certified.
+func TestARemovedControllerPassesItsRemovalOnBeforeItRefusesToStart(t *testing.T) {
+	c := newCluster(t, 5)
+	c.start(c.without("c4")...)
+	roster := c.Plan.NextRoster()
+	roster.Members = roster.Members[:4]
+	c.Change(&pb.PlanEdit{Roster: must.Get(roster.MarshalVT())})
+	inNewEpoch := func(s *pb.ServerStatus) bool { return s.Epoch == 2 }
+	c.AwaitStatus("c1", inNewEpoch)
+	c.Until(func() error {
+		if got := c.config("c5").Lineage.Roster().Epoch; got != 2 {
+			return fmt.Errorf("its trust file is of epoch %d", got)
+		}
+		return nil
+	})
+	c.stop(c.without("c4")...)
+
+	c.start("c4")
+	removed, ended := c.server("c5"), make(chan error, 1)
+	go func() { ended <- removed(t.Context()) }()
+	c.AwaitStatus("c4", inNewEpoch)
+	c.start("c1")
+	if err := <-ended; err == nil || !strings.Contains(err.Error(), "does not list") {
+		t.Errorf("it ends with %v", err)
 	}
 }

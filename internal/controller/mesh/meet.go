@@ -23,16 +23,25 @@ const (
 	meetingRate = 4
 )
 
-// Meet calls a controller, and passes on what it tells. It returns the lineage with the changes that the other has
-// proved to be in effect, and reports whether the other has heard this one out.
-func (m *Mesh) Meet(ctx context.Context, other cert.Member, known *cert.Lineage) (*cert.Lineage, bool) {
+// Outcome is how a meeting went.
+type Outcome struct {
+	// Proven is the lineage with the changes that the other has proved to be in effect.
+	Proven *cert.Lineage
+	// Epoch is the one that the other said it was in, or 0.
+	Epoch uint64
+	// Heard is set if the other has heard this one out.
+	Heard bool
+}
+
+// Meet calls a controller, and passes on what it tells.
+func (m *Mesh) Meet(ctx context.Context, other cert.Member, known *cert.Lineage) Outcome {
 	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
 	defer cancel()
 	dialling, dialled := context.WithTimeout(ctx, silenceLimit)
 	raw, err := m.config.Dial(dialling, other.PeerAddress)
 	dialled()
 	if err != nil {
-		return known, false
+		return Outcome{Proven: known}
 	}
 	defer closeWith(ctx, raw)()
 	key := other.Key.Public().Array()
@@ -41,13 +50,13 @@ func (m *Mesh) Meet(ctx context.Context, other cert.Member, known *cert.Lineage)
 	conn, theirs := tls.Client(raw, config), new(pb.Meeting)
 	_, _ = conn.Write(transport.AppendMessage(nil, known.Standing())) // A failure is met again in reading.
 	if readPart(conn, theirs, maxAccount) != nil {
-		return known, false
+		return Outcome{Proven: known}
 	}
 	proven := m.takeNews(known, theirs.News)
 	m.config.Testified(theirs.Testimony)
 	_, _ = conn.Write(transport.AppendMessage(nil, m.account(known, known.Regard(key, theirs), key, theirs)))
 	_, err = conn.Read(make([]byte, len(greeting)))
-	return proven, err == nil
+	return Outcome{Proven: proven, Epoch: theirs.Epoch, Heard: err == nil}
 }
 
 // receive is the callee's side of a meeting. A caller that is a stranger even after its news has offended.
