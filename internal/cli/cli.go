@@ -44,6 +44,7 @@ func Root() *cobra.Command {
 	flag := root.PersistentFlags().String("config", "", "a reader's configuration `FILE` (default $"+ConfigVariable+", or "+config.ClientFile+")")
 	_ = root.MarkPersistentFlagFilename("config", "toml") // The flag exists.
 	configPath := func() string { return cmp.Or(*flag, os.Getenv(ConfigVariable), config.ClientFile) }
+	root.PersistentPostRun = func(cmd *cobra.Command, _ []string) { tellLost(cmd, configPath()) }
 	mount := func(id, title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: id, Title: title})
 		for _, c := range commands {
