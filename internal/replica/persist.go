@@ -27,7 +27,7 @@ func (r *Replica) persist() {
 
 func (r *Replica) memory() *pb.Memory {
 	m := &pb.Memory{
-		Incarnation: r.restart.incarnation, Counter: r.core.Counter(), Lost: r.restart.lost,
+		Incarnation: r.restart.incarnation, Alias: r.restart.alias, Counter: r.core.Counter(), Lost: r.restart.lost,
 		Fork: r.halt.fork, Beginning: r.recoveryOrder.storedBeginning(), Host: r.restart.host,
 	}
 	for _, id := range r.core.Others() {

@@ -66,7 +66,7 @@ func assemble(config Config, state *durable.State) *Replica {
 	r.display = display{shared: s, chain: &r.chain, disk: &r.disk, meetings: &r.meetings, peers: &r.peers, catchingUp: &r.catchingUp}
 	r.restart = restart{
 		shared: s, disk: &r.disk, peers: &r.peers, catchingUp: &r.catchingUp,
-		incarnation: state.Memory.GetIncarnation(), lost: state.Memory.GetLost(), host: state.Memory.GetHost(), here: config.Host,
+		incarnation: state.Memory.GetIncarnation(), alias: state.Memory.GetAlias(), lost: state.Memory.GetLost(), host: state.Memory.GetHost(), here: config.Host,
 	}
 	r.forks = forks{shared: s, disk: &r.disk, peers: &r.peers, catchingUp: &r.catchingUp, spines: map[uint64]*spine{}}
 	r.recoveryOrder = recoveryOrder{shared: s, disk: &r.disk}
@@ -261,8 +261,8 @@ func (r *Replica) advanceRestart() {
 		r.core.Suspend()
 		return
 	}
-	named := r.head.View.Standing(r.self.ID).Incarnation
-	if s.lost == "" && named != s.incarnation {
+	named := s.named()
+	if s.lost == "" && !s.holds(named) {
 		s.lose("its disk is of an incarnation that the cluster does not name")
 	}
 	if s.mustRejoin() != "" {
@@ -277,6 +277,7 @@ func (r *Replica) advanceRestart() {
 		}
 		r.heartbeat = r.now
 	}
+	s.followLock(named)
 }
 
 // LimitRules makes a new replica act as a release that knows no later rules, so that a simulator can mix releases.

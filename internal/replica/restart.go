@@ -23,6 +23,10 @@ import (
 //
 // An answer may be seconds old, as one to a HeadStart is. It need only be later than the start, which its nonce shows.
 //
+// A request to rejoin can outlive its run, and be locked when the right folder is back. No later block is then open to that folder's
+// incarnation, and the new one may not start on a mere lock. But the watermark shows that the new one has never voted. So the folder takes
+// it as a second name: one voter with one memory, which signs with whichever the view at its lock names.
+//
 // A lost vote may have reached only one peer, so the rest get two heartbeats more to answer. Waiting longer
 // while the others commit would gain nothing: when a lost vote can do harm, liars can stop them.
 type restart struct {
@@ -31,7 +35,8 @@ type restart struct {
 	peers      *peers
 	catchingUp *catchingUp
 
-	incarnation uint64
+	// incarnation is the one that it signs as, and alias the disk's other one, or 0.
+	incarnation, alias uint64
 	// lost says why the promises cannot be relied on, or is empty.
 	lost string
 	// host is where the incarnation last began to vote, if the disk says, and here is where it runs now.
@@ -49,9 +54,14 @@ type restart struct {
 	// shown is the highest certified block in their answers. Only a head that has reached it can show
 	// that the disk's incarnation has been replaced.
 	shown cert.Mark
-	// rejoin is the pending request for a new incarnation. It is never stored: a disk that knew it
+	// asked is the new incarnation that this run or an earlier one has asked for, or 0. Only the watermark keeps it: a disk that knew it
 	// could be restored after that incarnation had voted.
+	asked uint64
+	// rejoin is this run's request. It waits for the sync that is numbered noted.
 	rejoin *evidence.Entry
+	noted  uint64
+	// mark is the watermark as the driver has it.
+	mark durable.Watermark
 }
 
 func (s *restart) probing() bool { return s.open && s.lost == "" }
@@ -66,6 +76,7 @@ func (s *restart) mustRejoin() string {
 
 // judgeDisk holds the disk to the watermark.
 func (s *restart) judgeDisk(w durable.Watermark, state *durable.State) {
+	s.mark, s.asked = w, w.Asked
 	if path := s.here.GetWatermark(); path != "" && path == s.host.GetWatermark() {
 		w.Written = max(w.Written, s.core.Counter()) // It has voted nowhere else. A command has raised the counter.
 	}
@@ -77,11 +88,25 @@ func (s *restart) judgeDisk(w durable.Watermark, state *durable.State) {
 
 // watermark returns where the watermark belongs once all that has been stored is synced, or nil if it must stay.
 func (s *restart) watermark() *durable.Watermark {
-	if s.forgot == 0 && (!s.current || s.lost != "") {
+	switch counter := max(s.core.Counter(), s.forgot); {
+	case s.forgot != 0 || s.current && s.lost == "":
+		s.mark = durable.Watermark{Epoch: s.roster().Epoch, Incarnation: s.incarnation, Synced: counter, Written: counter}
+		if s.alias != 0 && s.alias == s.named() { // A copy from before the request knows only this one.
+			s.mark.Incarnation = s.alias
+		}
+	case s.mark.Asked == s.asked:
 		return nil
 	}
-	counter := max(s.core.Counter(), s.forgot)
-	return &durable.Watermark{Epoch: s.roster().Epoch, Incarnation: s.incarnation, Synced: counter, Written: counter}
+	s.mark.Asked = s.asked
+	return new(s.mark)
+}
+
+// named returns the incarnation that the head names.
+func (s *restart) named() uint64 { return s.head.View.Standing(s.self.ID).Incarnation }
+
+// holds reports whether the disk is of an incarnation.
+func (s *restart) holds(incarnation uint64) bool {
+	return incarnation == s.incarnation || incarnation != 0 && incarnation == s.alias
 }
 
 // answersNeeded returns how many peers must answer the probe. Of a certificate's other signers f may lie or have old disks too.
@@ -125,7 +150,7 @@ func (s *restart) onProbe(from ident.Member, p *peer, probe *pb.Probe) {
 
 // pastCounter reports whether an unverified vote claims to be one of this incarnation's that its disk does not know.
 func (s *restart) pastCounter(e *pb.Endorsement) bool {
-	return ident.Member(e.GetMember()) == s.self.ID && e.Stamp.GetIncarnation() == s.incarnation && e.Stamp.GetCounter() > s.core.Counter()
+	return ident.Member(e.GetMember()) == s.self.ID && s.holds(e.Stamp.GetIncarnation()) && e.Stamp.GetCounter() > s.core.Counter()
 }
 
 // findForgotten gives up the controller's promises if it did sign such a vote. One from before a recovery binds nobody: the
@@ -152,22 +177,47 @@ func (s *restart) lose(why string) {
 // askToRejoin asks for a new incarnation in place of the one that the head names, and takes it up once
 // the head names that. By then the controller has caught up to the block that holds the request.
 func (s *restart) askToRejoin(named uint64) {
-	if s.rejoin != nil && s.rejoin.Rejoin.Incarnation == named {
+	if s.asked != 0 && s.asked == named {
 		if !s.disk.unsaved {
-			s.incarnation, s.lost, s.open, s.rejoin, s.forgot = named, "", false, nil, 0
+			s.incarnation, s.alias, s.asked, s.rejoin = named, 0, 0, nil
+			s.lost, s.open, s.forgot = "", false, 0
 			s.settleHere()
 			s.disk.storeMemory()
 		}
 		return
 	}
-	// A request that waited at the peers for a quorum would outlive this run, and disown the right folder when that returns.
+	// A request that waited at the peers for a quorum would outlive this machine's boot, and disown the right folder when that returns.
 	if s.catchingUp.behind() || !s.peers.freshness.Advancing(s.head.Header.Mark(), s.roster().Quorum()) {
 		return
 	}
 	if s.rejoin == nil || s.rejoin.Rejoin.Replaces != named {
-		raw := evidence.SignRejoin(s.self.Cluster, s.self.Key, &pb.Rejoin{Member: uint32(s.self.ID), Replaces: named, Incarnation: s.random.Uint64()})
+		if s.rejoin != nil || s.asked == 0 { // An earlier run's request may yet commit, so this one repeats it.
+			s.asked, s.disk.sync, s.noted = s.random.Uint64(), true, s.disk.asked+1
+		}
+		raw := evidence.SignRejoin(s.self.Cluster, s.self.Key, &pb.Rejoin{Member: uint32(s.self.ID), Replaces: named, Incarnation: s.asked})
 		s.rejoin, _ = evidence.Parse(raw) // It was just made.
 	}
-	// The home holds it already, unless another request took its place or there was no room.
-	_ = s.home.Submit(s.awake, s.rejoin)
+	if s.disk.done >= s.noted {
+		_ = s.home.Submit(s.awake, s.rejoin) // The home holds it already, unless another request took its place or there was no room.
+	}
+}
+
+// followLock lets a controller that votes sign as the incarnation that its lock calls for, if that is its own.
+// The disk keeps only the present one's last prepare vote, so that must bind it no more.
+func (s *restart) followLock(named uint64) {
+	if s.asked == 0 && s.alias == 0 || !s.core.Voting() || s.core.Bound() {
+		return
+	}
+	switch wanted := s.core.Expected(); wanted {
+	case 0, s.incarnation:
+		return
+	case s.alias:
+		s.incarnation, s.alias = wanted, s.incarnation
+	case s.asked:
+		s.incarnation, s.alias, s.asked, s.rejoin = wanted, named, 0, nil
+	default:
+		return
+	}
+	s.disk.storeMemory()
+	s.core.Enfranchise(s.incarnation)
 }

@@ -19,6 +19,6 @@
 Each had asked to rejoin from its empty folder, because it had "just committed" the blocks that it fetched. The four others held the requests. The first right folder to return made a quorum, which committed all three, and so disowned every right folder for good.
 Now it asks only once it has applied a block that a quorum had not yet locked when they answered one of its pings. To count the peers that say they vote would be simpler, but would let two liars keep it out while they commit.
 
-**Left.** A request that is sent in the last second before a quorum is lost still waits at the peers.
+**Left.** A request that is sent in the last second before a quorum is lost still waits at the peers. That was [fixed later](waiting-rejoin-disowns-true-folder.md).
 
 **Tests.** `lab/cases/ops/controller-starts-on-bare-mount-point`; `TestAControllerDoesNotStartOnItsBareMountPoint`, and in the simulator `TestARunOnAnEmptyFolderWithNoQuorumDisownsNoDisk`.

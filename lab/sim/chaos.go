@@ -111,6 +111,9 @@ func (c *chaos) play() {
 		c.openIn(0) // It times reports, and takes a node that it has started for back.
 		c.relay()
 	}
+	if c.err == nil && c.tally.Faults["recovery refused"] == 0 && c.config.Seed%remountEvery == c.config.Seed/remountEvery%remountEvery {
+		c.remount()
+	}
 }
 
 func (c *chaos) openIn(d time.Duration) {

@@ -62,7 +62,7 @@ func (o *Oracle) started(n *Node, state *durable.State) {
 	if state.Head.Certificate != nil {
 		o.agree(n, &state.Head.Header)
 	}
-	old := l.sent != nil && (l.sent.Incarnation != memory.GetIncarnation() || l.sent.Counter > l.synced) || l.proposed.After(termOf(state))
+	old := l.sent != nil && (l.sent.Incarnation != memory.GetIncarnation() && l.sent.Incarnation != memory.GetAlias() || l.sent.Counter > l.synced) || l.proposed.After(termOf(state))
 	switch lost := memory.GetLost(); {
 	case (old || lost != "") && !n.Forgetful:
 		o.world.Fail("%v's sound disk has lost what it promised %s", n, lost)
@@ -94,6 +94,9 @@ func (o *Oracle) stored(n *Node, records []*pb.Record) {
 		l.written = max(l.written, r.GetVote().GetStamp().GetCounter())
 		if b := r.GetBlock(); b != nil {
 			o.ballots.add(b)
+		}
+		if m := r.GetMemory(); m.GetAlias() != 0 { // The two are held to each other's promises.
+			o.ballots.promises[speaker{n.Signer.ID, m.Incarnation}] = o.ballots.promisesOf(speaker{n.Signer.ID, m.Alias})
 		}
 	}
 }

@@ -205,7 +205,9 @@ type Memory struct {
 	// The header of the first version that the controller saw of a recovered epoch, if it saw that begin.
 	Beginning []byte `protobuf:"bytes,6,opt,name=beginning,proto3" json:"beginning,omitempty"`
 	// Where the controller last began to vote.
-	Host          *Host `protobuf:"bytes,7,opt,name=host,proto3" json:"host,omitempty"`
+	Host *Host `protobuf:"bytes,7,opt,name=host,proto3" json:"host,omitempty"`
+	// A second incarnation whose votes are all on this disk too, or 0. There is one once a rejoin was locked that the disk did not need.
+	Alias         uint64 `protobuf:"fixed64,8,opt,name=alias,proto3" json:"alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,13 @@ func (x *Memory) GetHost() *Host {
 		return x.Host
 	}
 	return nil
+}
+
+func (x *Memory) GetAlias() uint64 {
+	if x != nil {
+		return x.Alias
+	}
+	return 0
 }
 
 // Host is a place at which a controller runs.
@@ -445,7 +454,7 @@ const file_cairn_v1_record_proto_rawDesc = "" +
 	"\bterm_end\x18\x05 \x01(\v2\x11.cairn.v1.TermEndH\x00R\atermEnd\x12-\n" +
 	"\x05epoch\x18\x06 \x01(\v2\x15.cairn.v1.EpochChangeH\x00R\x05epoch\x12*\n" +
 	"\x06memory\x18\a \x01(\v2\x10.cairn.v1.MemoryH\x00R\x06memoryB\x06\n" +
-	"\x04kind\"\xec\x01\n" +
+	"\x04kind\"\x82\x02\n" +
 	"\x06Memory\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
@@ -453,7 +462,8 @@ const file_cairn_v1_record_proto_rawDesc = "" +
 	"\twitnessed\x18\x04 \x03(\v2\x0e.cairn.v1.VoteR\twitnessed\x12\"\n" +
 	"\x04fork\x18\x05 \x01(\v2\x0e.cairn.v1.ForkR\x04fork\x12\x1c\n" +
 	"\tbeginning\x18\x06 \x01(\fR\tbeginning\x12\"\n" +
-	"\x04host\x18\a \x01(\v2\x0e.cairn.v1.HostR\x04host\"\x88\x01\n" +
+	"\x04host\x18\a \x01(\v2\x0e.cairn.v1.HostR\x04host\x12\x14\n" +
+	"\x05alias\x18\b \x01(\x06R\x05alias\"\x88\x01\n" +
 	"\x04Host\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\fR\amachine\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\fR\x04boot\x12\x1c\n" +

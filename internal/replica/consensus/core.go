@@ -198,6 +198,19 @@ func (c *Core[S]) Enfranchise(incarnation uint64) {
 	c.handOver()
 }
 
+// Expected returns the controller's incarnation whose votes count after the lock, or 0 until that block is checked.
+func (c *Core[S]) Expected() uint64 {
+	if n := c.Checked(c.lock.hash); n != nil {
+		return n.judge.Incarnation(c.signer.ID)
+	}
+	return 0
+}
+
+// Bound reports whether the controller's last prepare vote limits its next, by rule 1.
+func (c *Core[S]) Bound() bool {
+	return c.prepared != nil && c.prepared.Term == c.term && c.prepared.Height > c.tree.base.Header.Height
+}
+
 // Suspend stops the controller from voting, handing over and proposing.
 func (c *Core[S]) Suspend() { c.voting = false }
 

@@ -24,7 +24,7 @@
 //
 // A controller votes for a block only if the view at the block's parent names its own incarnation,
 // and judges an opening's handovers by the same view. Blocks after an epoch's last are judged as that
-// one was.
+// one was. One disk may hold two incarnations, and pass between them while rule 1 does not bind it: they are one voter.
 //
 // # Why it is safe
 //

@@ -38,6 +38,10 @@ func (c *Core[S]) onHandover(from ident.Member, h *pb.Handover) error {
 	if v.Epoch != c.roster.Epoch || v.Term != c.term || !c.leading() || o.opened {
 		return nil
 	}
+	// The sender may hold the incarnation that the lock calls for as well, and have missed the lock.
+	if n := c.Checked(c.lock.hash); n != nil && c.lock.cert != nil && from != c.signer.ID && !current(n, v) {
+		c.show(from, c.lock.cert, certificateMessage(c.lock.cert))
+	}
 	i := slices.IndexFunc(o.handovers, func(held *pb.Handover) bool { return held.Vote.Member == v.Member })
 	if i >= 0 && o.handovers[i].Vote.Stamp.GetIncarnation() == v.Stamp.GetIncarnation() {
 		return nil

@@ -182,21 +182,22 @@ type showing struct {
 // Update sends a peer the proof of the present term, if it is in an older one, and the newest certificate, if it asks
 // for that. Each goes once between two retries, however many old pings and complaints ask for it.
 func (c *Core[S]) Update(peer ident.Member, term uint64, certificate bool) {
-	show := func(proof any, m *pb.PeerMessage) {
-		if s := (showing{peer, proof}); !c.turnover.shown[s] {
-			c.turnover.shown[s] = true
-			c.send([]ident.Member{peer}, m)
-		}
-	}
 	switch {
 	case term >= c.term:
 	case c.termEnd != nil && c.termEnd.Term+1 == c.term:
-		show(c.termEnd, termEndMessage(c.termEnd))
+		c.show(peer, c.termEnd, termEndMessage(c.termEnd))
 	case c.lock.cert != nil:
-		show(c.lock.cert, certificateMessage(c.lock.cert))
+		c.show(peer, c.lock.cert, certificateMessage(c.lock.cert))
 	}
 	if certificate && c.target.cert != nil && slices.Contains(c.others, peer) {
-		show(c.target.cert, certificateMessage(c.target.cert))
+		c.show(peer, c.target.cert, certificateMessage(c.target.cert))
+	}
+}
+
+func (c *Core[S]) show(peer ident.Member, proof any, m *pb.PeerMessage) {
+	if s := (showing{peer, proof}); !c.turnover.shown[s] {
+		c.turnover.shown[s] = true
+		c.send([]ident.Member{peer}, m)
 	}
 }
 

@@ -236,7 +236,7 @@ func (c *Core[S]) prepare(n *Node[S]) {
 	if n.Header.Term != c.term || !c.justify(n) || !c.mayVote(n) {
 		return
 	}
-	if last := c.prepared; last != nil && last.Term == c.term && last.Height > c.tree.base.Header.Height {
+	if last := c.prepared; c.Bound() {
 		if n.Header.Height <= last.Height || !n.descends(ident.Hash(last.Block)) {
 			return
 		}

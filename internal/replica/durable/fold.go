@@ -59,7 +59,7 @@ func (f *folder) add(r *pb.Record) error {
 		m := &pb.Memory{
 			Incarnation: k.Memory.GetIncarnation(), Counter: k.Memory.GetCounter(), Lost: k.Memory.GetLost(),
 			Witnessed: k.Memory.GetWitnessed(), Fork: cmp.Or(k.Memory.GetFork(), f.Memory.Fork), Beginning: k.Memory.GetBeginning(),
-			Host: k.Memory.GetHost(),
+			Host: k.Memory.GetHost(), Alias: k.Memory.GetAlias(),
 		}
 		if len(m.Beginning) == 0 {
 			m.Beginning = f.Memory.Beginning

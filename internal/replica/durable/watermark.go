@@ -6,6 +6,8 @@ type Watermark struct {
 	Epoch, Incarnation uint64
 	// The disk's vote counter is between these two, which differ only during a sync.
 	Synced, Written uint64
+	// Asked is an incarnation that a run has asked to rejoin as, and that none has taken up, or 0.
+	Asked uint64
 }
 
 // Age is what a watermark shows of a disk.
@@ -22,7 +24,7 @@ const (
 // Judge compares a disk with the watermark, which is zero if there is none.
 func (w Watermark) Judge(s *State) Age {
 	switch counter := s.Memory.GetCounter(); {
-	case w == Watermark{} || w.Incarnation != s.Memory.GetIncarnation() || counter > w.Written:
+	case w.Incarnation == 0 || w.Incarnation != s.Memory.GetIncarnation() && w.Incarnation != s.Memory.GetAlias() || counter > w.Written:
 		return Unknown
 	case counter >= w.Synced:
 		return Current
@@ -37,5 +39,6 @@ func (w Watermark) Towards(next Watermark) Watermark {
 	if w.Incarnation == next.Incarnation {
 		w.Written = max(w.Written, next.Written)
 	}
+	w.Asked = next.Asked // It is forgotten here before any disk has it.
 	return w
 }

@@ -24,7 +24,8 @@ import (
 
 const (
 	prefix = "watermark-"
-	// A file holds the four numbers of its watermark, and then the path of its data folder.
+	// A file holds the four numbers of its watermark, and then the path of its data folder. Once a run has
+	// asked to rejoin, a zero byte and that incarnation follow.
 	markSize = 4 * 8
 	// orphanLife is how long a watermark outlasts its data folder, which may only be on its way back from a copy.
 	orphanLife = time.Hour
@@ -68,6 +69,8 @@ func Delete(path string) error {
 type File struct {
 	file *os.File
 	held durable.Watermark
+	// pathEnd is the offset after the data folder's path.
+	pathEnd int
 }
 
 // Open opens the watermark of a data folder, and makes it if it is missing. It goes by the data folder's path as well as its
@@ -88,12 +91,22 @@ func open(folder, dataDir string, owner store.Owner, boot string) (*File, error)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{file: file}
-	if err = binary.Read(file, binary.BigEndian, &f.held); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+	f := &File{file: file, pathEnd: markSize + len(dataDir)}
+	content, err := io.ReadAll(file)
+	if err == nil && len(content) < markSize {
 		_, err = file.WriteAt(append(make([]byte, markSize), dataDir...), 0) // This takes the room, so no later write can lack it.
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
+	}
+	number := func(at int) uint64 {
+		if at+8 > len(content) {
+			return 0
+		}
+		return binary.BigEndian.Uint64(content[at:])
+	}
+	if len(content) >= markSize {
+		f.held = durable.Watermark{Epoch: number(0), Incarnation: number(8), Synced: number(16), Written: number(24), Asked: number(f.pathEnd + 1)}
 	}
 	return f, nil
 }
@@ -107,7 +120,8 @@ func sweep(folder string) {
 			continue
 		}
 		content, _ := os.ReadFile(path)
-		if _, err := os.Stat(string(content[min(markSize, len(content)):])); errors.Is(err, fs.ErrNotExist) {
+		dataDir, _, _ := strings.Cut(string(content[min(markSize, len(content)):]), "\x00")
+		if _, err := os.Stat(dataDir); errors.Is(err, fs.ErrNotExist) {
 			_ = os.Remove(path)
 		}
 	}
@@ -148,6 +162,11 @@ func (f *File) Held() durable.Watermark {
 func (f *File) Set(w durable.Watermark) error {
 	if f == nil || w == f.held {
 		return nil
+	}
+	if w.Asked != f.held.Asked {
+		if _, err := f.file.WriteAt(binary.BigEndian.AppendUint64([]byte{0}, w.Asked), int64(f.pathEnd)); err != nil {
+			return err
+		}
 	}
 	return f.write(w)
 }

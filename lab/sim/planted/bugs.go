@@ -21,7 +21,7 @@ var bugs = []bug{
 	{"a log that is not synced", "internal/storage/store/store.go", "return s.explain(s.log.Sync())", "return nil", seed(0)},
 	{"a leader that proposes again after a restart", "internal/replica/consensus/lead.go", "(!c.voting || c.term <= c.office.barred)", "!c.voting", seed(1973)},
 	{"no probe", "internal/replica/restart.go", "s.random.Uint64(), nil, nil, true", "s.random.Uint64(), nil, nil, false", seed(170)},
-	{"no check of a disk's incarnation", "internal/replica/replica.go", `s.lost == "" && named != s.incarnation`, "false", seed(905)},
+	{"no check of a disk's incarnation", "internal/replica/replica.go", `s.lost == "" && !s.holds(named)`, "false", seed(905)},
 	{"a lost disk that votes without a rejoin", "internal/replica/replica.go", "s.askToRejoin(named)", `s.incarnation, s.lost, s.open = named, "", false`, seed(12)},
 	{"a skipped countersignature", "internal/state/view/check.go", "case bad > 0:", "case false:", seed(51)},
 	{"a report that the view refuses stays in its block", "internal/replica/derive/block.go", "if r != nil && !r.Follows(ed.Position(r.Switch)) || ed.Apply(e, time) != nil {", "if ed.Apply(e, time) != nil && r == nil {", seed(0)},
