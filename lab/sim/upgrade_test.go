@@ -2,12 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -119,5 +121,30 @@ func TestNoMixOfReleasesForksTheLog(t *testing.T) {
 			stop()
 			s.save(5 * time.Second)
 		})
+	}
+}
+
+// More than f go back to the last release just as the move is handed in, so no block with it can be certified.
+func TestAMoveThatTooManyCannotFollowIsGivenUp(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{0, 4} {
+		s := stage(t, Config{Seed: seed, Rules: lastRelease}).boot()
+		nodes := slices.Concat(s.Nodes[seed:], s.Nodes[:seed])
+		upgraded := nodes[:4]
+		s.install(thisRelease, upgraded...)
+		s.install(lastRelease, nodes[len(upgraded):]...)
+		move := must.Get(s.Cluster.Sign(s.Oracle.Top.View.Plan(), &pb.PlanEdit{Rules: uint32(thisRelease)}))
+		s.Operators.rules = thisRelease
+		stop := s.Load(20)
+		each(upgraded, func(n *Node) { n.Deliver(replica.Submitted{Entry: must.Get(evidence.Parse(move.Entry()))}) })
+		s.run(7 * time.Second)
+		stop()
+		s.await("the backlog is saved", time.Second, s.Saved)
+		term := s.Oracle.Top.Header.Term
+		s.run(time.Second)
+		s.save(promise)
+		if s.wantTerm(term); s.finalized() {
+			t.Fatal("the rules have moved")
+		}
 	}
 }
