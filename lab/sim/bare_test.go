@@ -66,3 +66,18 @@ func TestARequestToRejoinThatOutlivesItsRunStopsNoQuorum(t *testing.T) {
 		t.Errorf("the request was locked in only %d runs", aliases)
 	}
 }
+
+func TestAnIncarnationThatHasVotedPassesToNoOtherFolder(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	n := s.Nodes[2]
+	named := func() uint64 { return s.Oracle.Top.View.Standing(n.Signer.ID).Incarnation }
+	remount := n.runBare()
+	s.awaitVote(n, 3*time.Second)
+	spent := named()
+	remount()
+	s.run(10 * time.Millisecond)
+	if s.awaitVote(n, 3*time.Second); named() == spent {
+		t.Error("the old folder votes as the incarnation of the new one")
+	}
+}
