@@ -73,6 +73,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Forwarding
 
+- [counting-each-packet-once](counting-each-packet-once.md): Totals by the flow's key, last counts, and a file for the next run.
 - [holding-a-lost-hand-over](holding-a-lost-hand-over.md): The agent drops a routed prefix in the operator's bridge while no flow can hand it over.
 - [shielding-the-host](shielding-the-host.md): Tables of nftables keep the switch's Linux off adopted ports.
 - [pace-without-a-calm](pace-without-a-calm.md): The storm that never settled, and rounds that make up for skipped ones.

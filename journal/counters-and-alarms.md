@@ -8,7 +8,7 @@ They stay out of the log: 200,000 services every 15 s would be more than half of
 
 - **One request for each service's cookie,** and no listing of a table. Open vSwitch does nothing else while it answers a request, and in user space that thread also forwards. With 5,000 services at one ingress a scrape took 255 to 319 ms and had 1.6 MB. A host's pings every 2 ms lost nothing meanwhile. Their worst round trips were 11.9, 10.6 and 5.6 ms, against 5.7, 6.0 and 7.9 ms with no scrape, in turn on a busy machine.
 - **Drops have no flow,** since every flow is a permit. A rule's drops are what its first flow took and its last did not. The two counts are not of one moment, so their plain difference would climb with the traffic. It is taken against the reading before, and so lags by one scrape.
-- **Totals are kept by the agent.** A new waypoint gives the egress a new rule, and a sum over rules would fall when the old one goes.
+- **Totals are kept by the agent.** A new waypoint gives the egress a new rule, and a sum over rules would fall when the old one goes. [They now outlast the agent](counting-each-packet-once.md).
 - **A series has no name of a service,** as a switch knows none. Putting it in each rule would add to every report.
 
 Not counted: frames that no service takes, and packets lost in transit for want of a backup. The second shows as the difference between the two ends. A Linux router, and a bridge with no adopted port, serve nothing.

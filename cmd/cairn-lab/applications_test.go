@@ -121,6 +121,7 @@ func TestApplicationsWriteToARealCluster(t *testing.T) {
 		b.change("take", "--service own,10.3.0.0/16,"+ends, "DISPLACED, so that they carry nothing: lab/w3-0\n")
 		b.ctl(0, "service status lab/w3-0", "down", "operators")
 		b.ctl(1, "service remove own"+asLab, "a service of the operators")
+		b.ctl(0, "service remove own absent"+asLab, "the operators' stays")
 		b.ctl(0, "drain "+link[0]+" --dry-run --for 1h --reason test", "strand these services", "lab/w0-0")
 	})
 	part("services between tenants' ports carry, and miss no waypoint", func(b bench) {

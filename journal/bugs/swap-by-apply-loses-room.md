@@ -9,6 +9,6 @@ The waiting order took the room of one line, which stayed down as `no_capacity`.
 
 **Fix** (another model). Under rules 5, a put inherits the right of the service with its name that the same write removed. `apply` and its dry run refuse an exchange that would part those two for a service with a bandwidth.
 
-**Test.** `TestARightFollowsItsServiceAndHeedsOnlyItsFirstSwitch` in internal/state/view, `TestAnExchangeTooLongForOneWriteIsRefusedIfItWouldCostRoom` in internal/cli/provision, and the case `saved/swap-by-apply-loses-room`.
+**Test.** `TestARightFollowsItsServiceAndHeedsOnlyItsFirstSwitch` in internal/state/view, `TestAnExchangeTooLongForOneWriteIsRefused` in internal/cli/provision, and the case `saved/swap-by-apply-loses-room`.
 
 **Cost.** A cycle of over 255 services with bandwidths takes two files. A service with a new name is still a new order, and so goes last.

@@ -71,7 +71,7 @@ func (v *verdict) past() {
 		v.expect(history, at.Equal(c.Until), "%s's history of %s ends at %v, not %v", c.Who, c.Name, at, c.Until)
 		known := slices.DeleteFunc(slices.Clone(c.Changes), func(t Turn) bool { return t.Version == 0 })
 		for _, a := range v.answers {
-			if a.App != c.App || a.Version <= v.finalized || v.givenUp(a.Version) || a.Time.Before(c.Since) || a.Time.After(c.Until) {
+			if a.App != c.App || v.givenUp(a.Version) || a.Time.Before(c.Since) || a.Time.After(c.Until) {
 				continue
 			}
 			var told Turn

@@ -23,8 +23,6 @@ type verdict struct {
 	// lost has the spans of versions that orders gave up.
 	lost  [][2]uint64
 	roots map[uint64][32]byte
-	// finalized is the last version under the last release's rules, which give no status and do not order a key's writes.
-	finalized uint64
 	// overloads lists what the cores were too few to judge.
 	overloads []string
 }
@@ -58,7 +56,7 @@ func (v *verdict) binds(saved uint64, era int) bool { return v.era(saved) == era
 func (v *verdict) vouched(a *Read) bool { return !a.Stale && !slices.Contains(v.Liars, a.From) }
 
 func judge(r *Record) *verdict {
-	v := &verdict{Record: r, finalized: r.lastOfOldRules(), checks: map[string]int{}, breaches: map[string][]string{}}
+	v := &verdict{Record: r, checks: map[string]int{}, breaches: map[string][]string{}}
 	v.answers = slices.DeleteFunc(slices.Clone(r.Reads), func(a *Read) bool { return a.Err != "" })
 	slices.SortStableFunc(v.answers, func(a, b *Read) int { return cmp.Compare(a.Version, b.Version) })
 	for _, r := range r.Receipts {

@@ -61,12 +61,7 @@ func (v *verdict) writes() {
 			w := sent[id]
 			v.expect(once, w.App == a.App && slices.Equal(w.Ops, a.Ops) && (a.Superseded || w.Outcome != "failed") && kept[id].Number == 0, "%+v is saved; sent as %+v; saved before as %+v", a, w, kept[id])
 			v.expect(order, a.Version >= last.Version && a.Number > last.Number, "%+v follows %+v", a, last)
-			applies := a.Version <= v.finalized
-			if applies {
-				log.Inherit(a.Number, a.Entry)
-			} else {
-				applies = log.Next(a.Number, a.Nonce, a.Entry)
-			}
+			applies := log.Next(a.Number, a.Nonce, a.Entry)
 			v.expect(void, a.Superseded != applies && (applies || a.Result == 0), "%+v follows %+v", a, last)
 			// A superseded write stays out of the ledger and of what is kept, so the lists, watches and receipts show if it did anything.
 			if last = a; a.Superseded {
@@ -143,7 +138,7 @@ func (v *verdict) writes() {
 		l.sorted()
 	}
 	for _, w := range v.Writes {
-		if a, is := kept[w.ID]; is && a.Version > v.finalized { // So are some that were given up.
+		if a, is := kept[w.ID]; is { // So are some that were given up.
 			before := w.After
 			for before != "" && kept[before].Number == 0 {
 				before = sent[before].After
@@ -152,7 +147,7 @@ func (v *verdict) writes() {
 		}
 		if a := kept[w.ID]; w.Outcome == "saved" && !v.givenUp(w.Version) {
 			v.expect(once, a.Number == w.Revision && a.Result == w.Result && a.Version <= w.Version, "%+v is kept as %+v", w, a)
-			v.expect(order, w.Revision > told[w.App].by(w.Began) && (w.Revision > sent[w.After].Revision || a.Version <= v.finalized), "%+v has overtaken %+v", w, sent[w.After])
+			v.expect(order, w.Revision > told[w.App].by(w.Began) && w.Revision > sent[w.After].Revision, "%+v has overtaken %+v", w, sent[w.After])
 		}
 	}
 }

@@ -95,7 +95,7 @@ func rekeyApp(a *app) error {
 // operate changes the plan under load, whatever else is going on.
 func operate(ctx, whole context.Context, rng *rand.Rand) {
 	for ; ctx.Err() == nil; time.Sleep(time.Duration(rng.IntN(1500)) * time.Millisecond) {
-		if lull.Load() || beforeUpgrade() {
+		if lull.Load() {
 			continue
 		}
 		i, d, a := rng.IntN(len(rec.Links)), pick(rng, devices...), pick(rng, apps...)

@@ -81,9 +81,6 @@ func (v *verdict) statuses() {
 	}
 	first := map[listing]Standing{}
 	for _, a := range v.answers {
-		if a.Version <= v.finalized {
-			continue
-		}
 		for name, is := range a.Standings {
 			s, at := a.Services[name], listing{a.Version, name}
 			if _, seen := first[at]; !seen {

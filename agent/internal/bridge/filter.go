@@ -19,6 +19,8 @@ import (
 type filterState struct {
 	// usable says that the bridge is there, and that its flows keep no state outside the tenant's zone.
 	usable, hasFlows, translates bool
+	// resumes says that some flow has the datapath start another pass.
+	resumes bool
 }
 
 // filterWatch follows the flows of a filter's bridge. It writes only [pipeline.FilterFlows] and [pipeline.Needs.Flows].
@@ -29,7 +31,7 @@ type filterWatch struct {
 
 	mu sync.Mutex
 	// These have the keys of the flows that do so.
-	tracksOutside, translates map[string]bool
+	tracksOutside, translates, resumes map[string]bool
 	// own has the keys of Cairn's, and derived those of them that follow from the operator's.
 	own, derived map[string]bool
 	// changes counts those of all flows.
@@ -44,7 +46,7 @@ type filterWatch struct {
 }
 
 func watchFilter(ctx context.Context, daemon vswitchd.Daemon, bridge string, changed func()) (w *filterWatch, err error) {
-	w = &filterWatch{tracksOutside: map[string]bool{}, translates: map[string]bool{}, own: map[string]bool{}, derived: map[string]bool{}}
+	w = &filterWatch{tracksOutside: map[string]bool{}, translates: map[string]bool{}, resumes: map[string]bool{}, own: map[string]bool{}, derived: map[string]bool{}}
 	w.complaints.Interval = time.Minute
 	if w.conn, err = daemon.Connect(ctx, bridge, func(openflow.Event) {}, (*openflow.Conn).ShowFragmentsPorts); err != nil {
 		return nil, err
@@ -76,6 +78,7 @@ func (w *filterWatch) flowChanged(c openflow.Change) {
 	}
 	note(w.tracksOutside, c.Does(func(a openflow.Action) bool { return a.TracksOutside(pipeline.ZoneBits) }))
 	note(w.translates, c.Does(openflow.Action.Translates))
+	note(w.resumes, c.Does(func(a openflow.Action) bool { _, resumes := a.ResumesAt(); return resumes }))
 	note(w.own, pipeline.IsFilterFlow(c.Flow))
 	note(w.derived, pipeline.IsDerivedFlow(c.Flow))
 }
@@ -84,7 +87,7 @@ func (w *filterWatch) flowChanged(c openflow.Change) {
 func (w *filterWatch) look() (s filterState, lacking []openflow.Change) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	s = filterState{len(w.tracksOutside) == 0, w.monitor.Len() > len(w.own), len(w.translates) > 0}
+	s = filterState{len(w.tracksOutside) == 0, w.monitor.Len() > len(w.own), len(w.translates) > 0, len(w.resumes) > 0}
 	if !s.hasFlows || len(w.own)-len(w.derived) == len(pipeline.FilterFlows) {
 		return s, nil
 	}

@@ -48,21 +48,42 @@ func (h *handed) count(r *segment.Rule, delta int) {
 }
 
 // destinations has those of some flows.
-type destinations struct {
-	all      bool
-	prefixes []netip.Prefix
-}
+type destinations map[netip.Prefix]bool
 
-func (d *destinations) add(m *pb.Match) {
-	if p, _ := evidence.ParsePrefix(m.GetPrefix()); p.IsValid() {
-		d.prefixes = append(d.prefixes, p)
-	} else {
-		d.all = true
+func (d destinations) add(f openflow.Flow, described *pb.Match) {
+	if p, _ := evidence.ParsePrefix(described.GetPrefix()); p.IsValid() {
+		d[p] = true
+		return
+	}
+	named, typed := f.Match.Number(openflow.EthType)
+	for _, zero := range [...]netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()} {
+		all := netip.PrefixFrom(zero, 0)
+		if family, _ := openflow.BoundFor(all).Number(openflow.EthType); !typed || named == family {
+			d[all] = true
+		}
 	}
 }
 
-func (d *destinations) overlap(p netip.Prefix) bool {
-	return d.all || slices.ContainsFunc(d.prefixes, p.Overlaps)
+func (d destinations) overlap(p netip.Prefix) bool {
+	for some := range d {
+		if p.Overlaps(some) {
+			return true
+		}
+	}
+	return false
+}
+
+// isForControl reports whether a flow takes one protocol, or multicast frames, whatever their destination, and leaves the way to no group.
+// So a bridge treats DHCP or neighbour discovery, and not a service's packets.
+func isForControl(f openflow.Flow, described *pb.Flow) bool {
+	const multicast = 1 << 40
+	_, oneProtocol := f.Match.Find(openflow.IPProto)
+	to, _ := f.Match.Bits(openflow.EthDst)
+	prefix, _ := evidence.ParsePrefix(described.Match.Prefix)
+	return (oneProtocol || to&multicast != 0) && prefix.Bits() <= 0 &&
+		!slices.ContainsFunc(described.Actions, func(a *pb.Action) bool {
+			return a.GetOutput() == layout.FarHandover || strings.HasPrefix(a.GetOther(), "group")
+		})
 }
 
 // stayingActions begin the texts of those that send a packet nowhere.
@@ -76,7 +97,7 @@ func mayHandOver(a *pb.Action) bool {
 
 // holds returns the changes that leave the operator's bridge with those that it needs.
 func (h *handed) holds(flows []openflow.Flow, names describe.Names) (changes []openflow.Change) {
-	var handing, routed destinations
+	handing, routed := destinations{}, destinations{}
 	have, operators := map[string]openflow.Flow{}, map[string]bool{}
 	for _, f := range flows {
 		if f.Cookie == holdCookie {
@@ -89,10 +110,10 @@ func (h *handed) holds(flows []openflow.Flow, names describe.Names) (changes []o
 		}
 		switch d := names.Flow(foreign.Operators, f); {
 		case d.Match.InPort == layout.FarHandover:
-		case slices.ContainsFunc(d.Actions, mayHandOver):
-			handing.add(d.Match)
+		case slices.ContainsFunc(d.Actions, mayHandOver) && !isForControl(f, d):
+			handing.add(f, d.Match)
 		case slices.ContainsFunc(d.Actions, func(a *pb.Action) bool { return a.GetOutput() != "" }):
-			routed.add(d.Match)
+			routed.add(f, d.Match)
 		}
 	}
 	for p := range h.policed {

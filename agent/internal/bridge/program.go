@@ -228,7 +228,7 @@ func (p *program) compile(key string) {
 	}
 	p.wanted.Set(key, flows)
 	p.wanted.Police(key, policer)
-	p.counters.Note(key, p.entries[key].item, flows, policer.ID)
+	p.counters.Note(key, p.entries[key].item, flows, policer)
 }
 
 // state returns its part of what a next run needs.

@@ -85,7 +85,9 @@ func (w *worker) connect(ctx context.Context, s *session) (err error) {
 	daemon, found := w.Switch.Daemon, w.ports.look().Layout
 	var reconciler atomic.Pointer[reconcile.Reconciler]
 	saw := func(e openflow.Event) {
-		if r := reconciler.Load(); r != nil {
+		if last, is := e.(openflow.LastCount); is {
+			w.program.counters.NoteLast(last)
+		} else if r := reconciler.Load(); r != nil {
 			r.Saw(e)
 			wake.Signal(w.due)
 		}
@@ -114,6 +116,10 @@ func (w *worker) connect(ctx context.Context, s *session) (err error) {
 	s.reconciler = reconcile.New(s.control, w.program.wanted)
 	reconciler.Store(s.reconciler)
 	s.reconciler.Reload(s.monitor.Flows)
+	if w.program.counters != nil {
+		s.control.AskForLastCounts()
+		w.program.counters.Resume(s.monitor.Flows())
+	}
 	w.ports.restore(s.monitor.Flows())
 	w.hostOpen.Store(w.Switch.Shield(ctx) != nil) // So the first report is true. keepShield says why.
 	_, err = w.pass(ctx, s, true)

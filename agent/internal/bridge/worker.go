@@ -71,6 +71,7 @@ func (w *worker) pass(ctx context.Context, s *session, first bool) (contested bo
 	if err := w.prepare(s, news, &here, first); err != nil {
 		return false, err
 	}
+	w.program.counters.NoteScreen(here.ingress.resumes || w.program.sw.Kernel)
 	here.linesShut = s.filters.serve(&w.Config, layout.IngressBridge, w.program.ingressNeeds)
 	s.filters.serve(&w.Config, layout.WaypointBridge, w.program.waypointNeeds)
 	result, err := s.reconciler.Pass()

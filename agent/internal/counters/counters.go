@@ -3,8 +3,6 @@ package counters
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -30,65 +28,84 @@ type Port struct {
 // Collector is safe for concurrent use.
 type Collector struct {
 	ports   func() []Port
+	file    File
 	connect func() (*openflow.Conn, error)
 
 	noting sync.Mutex
-	rules  map[string]rule
+	ledger *ledger
 
 	// reading is held through a scrape.
 	reading sync.Mutex
 	readAt  time.Time
 	metrics []prometheus.Metric
-	// A service's totals outlast its rules, which change with its path. Counted has each rule's counts at the last reading.
-	totals  map[series]openflow.Count
-	counted map[rule]count
-	policed map[series]uint64
 }
 
-// series is the labels of a service at this switch.
-type series struct{ service, at, port, vlan, prefix string }
-
-type rule struct {
-	series
-	pipeline.Tally
-	// policer is 0 if it has none.
-	policer openflow.MeterID
+// New returns a Collector that has no rule yet, and goes on from the totals that an earlier run left in the file.
+func New(ports func() []Port, file File, connect func() (*openflow.Conn, error)) *Collector {
+	return &Collector{ports: ports, file: file, connect: connect, ledger: newLedger(file.load())}
 }
 
-type count struct{ taken, bytes, dropped uint64 }
-
-// New returns a Collector that has no rule yet.
-func New(ports func() []Port, connect func() (*openflow.Conn, error)) *Collector {
-	return &Collector{ports: ports, connect: connect, rules: map[string]rule{}}
-}
-
-// Note takes the flows and the policer of the entry with a key, whenever they change. It does nothing for a nil Collector.
-func (c *Collector) Note(key string, item segment.Item, flows []openflow.Flow, policer openflow.MeterID) {
-	if c == nil {
-		return
+// note changes the ledger. It does nothing for a nil Collector.
+func (c *Collector) note(change func(*ledger)) {
+	if c != nil {
+		c.noting.Lock()
+		defer c.noting.Unlock()
+		change(c.ledger)
 	}
-	c.noting.Lock()
-	defer c.noting.Unlock()
-	if r, is := item.(segment.Rule); is && len(flows) > 0 {
-		c.rules[key] = rule{seriesOf(&r), pipeline.TallyOf(&r, flows), policer}
-	} else {
-		delete(c.rules, key)
+}
+
+// Note takes the flows and the policer of the entry with a key, whenever they change.
+func (c *Collector) Note(key string, item segment.Item, flows []openflow.Flow, policer openflow.Meter) {
+	c.note(func(l *ledger) {
+		if r, is := item.(segment.Rule); is && len(flows) > 0 {
+			l.put(key, rule{seriesOf(&r), pipeline.TallyOf(&r, flows), policer, r.Filter != nil})
+		} else {
+			l.remove(key, time.Now())
+		}
+	})
+}
+
+// NoteScreen says whether a packet leaves the datapath's pass on its way through the ingress filter.
+func (c *Collector) NoteScreen(breaks bool) { c.note(func(l *ledger) { l.setScreen(breaks) }) }
+
+// NoteLast takes the count of a flow that has gone.
+func (c *Collector) NoteLast(last openflow.LastCount) {
+	c.note(func(l *ledger) { l.close(last.Key, last.Count) })
+}
+
+// Resume takes the flows that the bridge has when a connection begins, before any is written.
+func (c *Collector) Resume(flows []openflow.Flow) {
+	present := make(map[string]bool, len(flows))
+	for _, f := range flows {
+		present[f.Key()] = true
 	}
+	c.note(func(l *ledger) { l.resume(present) })
+}
+
+// Close saves the counts of the flows that have gone since the last scrape.
+func (c *Collector) Close() {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	c.note(func(l *ledger) {
+		if l.whole() {
+			c.file.save(l.copy())
+		}
+	})
 }
 
 func seriesOf(r *segment.Rule) series {
-	s := series{service: strconv.Itoa(int(r.Service)), at: "waypoint", prefix: netfile.Service{Prefix: r.Payload.Prefix, Line: !r.Payload.Prefix.IsValid()}.Carries()}
+	s := series{Service: strconv.Itoa(int(r.Service)), At: "waypoint", Prefix: netfile.Service{Prefix: r.Payload.Prefix, Line: !r.Payload.Prefix.IsValid()}.Carries()}
 	var circuit segment.Circuit
 	switch {
 	case r.Ingress != nil:
-		s.at, circuit = "ingress", *r.Ingress
+		s.At, circuit = "ingress", *r.Ingress
 	case r.Deliver != nil:
-		s.at, circuit = "egress", r.Deliver.Circuit
+		s.At, circuit = "egress", r.Deliver.Circuit
 	default:
 		return s
 	}
-	if s.port = cmp.Or(circuit.Port, segment.HandOver); circuit.VLAN%segment.WholePort != 0 {
-		s.vlan = strconv.Itoa(int(circuit.VLAN))
+	if s.Port = cmp.Or(circuit.Port, segment.HandOver); circuit.VLAN%segment.WholePort != 0 {
+		s.VLAN = strconv.Itoa(int(circuit.VLAN))
 	}
 	return s
 }
@@ -118,49 +135,23 @@ func (c *Collector) read() error {
 		return err
 	}
 	defer conn.Close()
-	c.noting.Lock()
-	rules := slices.Collect(maps.Values(c.rules))
-	c.noting.Unlock()
-	cookies := map[uint64]bool{}
-	for _, r := range rules {
-		cookies[r.Cookie] = true
-	}
-	flows, flowsErr := conn.FlowCounts(slices.Collect(maps.Keys(cookies)))
+	var cookies []uint64
+	c.note(func(l *ledger) { cookies = l.beginReading() })
+	flows, flowsErr := conn.FlowCounts(cookies)
 	policed, metersErr := conn.MeterDrops()
 	ports, err := conn.PortCounts()
-	if err = cmp.Or(flowsErr, metersErr, err); err == nil {
-		c.add(rules, flows, policed)
-		c.describe(ports)
+	if err = cmp.Or(flowsErr, metersErr, err); err != nil {
+		return err
 	}
-	return err
+	var now books
+	c.note(func(l *ledger) { now = l.endReading(flows, policed, time.Now()) })
+	// What is served must be saved first, or the next run could serve less.
+	c.file.save(now)
+	c.describe(ports, now.Totals)
+	return nil
 }
 
-// add brings the totals up to a reading.
-func (c *Collector) add(rules []rule, flows map[string]openflow.Count, policed map[openflow.MeterID]uint64) {
-	c.policed = map[series]uint64{}
-	totals, counted := make(map[series]openflow.Count, len(rules)), make(map[rule]count, len(rules))
-	for _, r := range rules {
-		if totals[r.series] = c.totals[r.series]; r.policer != 0 {
-			c.policed[r.series] = policed[r.policer]
-		}
-	}
-	for _, r := range rules {
-		was, taken, passed := c.counted[r], flows[r.Taken], flows[r.Passed].Packets
-		if taken.Packets < was.taken { // The flow has been written anew.
-			was = count{}
-		}
-		// Two flows' counts are not of one moment. So a packet is dropped only if it had been taken by the reading before, and has still not passed.
-		is := count{taken.Packets, taken.Bytes - min(taken.Bytes, r.Header*taken.Packets), max(was.dropped, was.taken-min(was.taken, passed))}
-		total := totals[r.series]
-		total.Packets += is.taken - was.taken
-		total.Bytes += is.bytes - min(is.bytes, was.bytes)
-		total.Dropped += is.dropped - was.dropped
-		totals[r.series], counted[r] = total, is
-	}
-	c.totals, c.counted = totals, counted
-}
-
-func (c *Collector) describe(counts map[openflow.PortNumber]openflow.PortCount) {
+func (c *Collector) describe(counts map[openflow.PortNumber]openflow.PortCount, totals map[series]total) {
 	emit := func(kind prometheus.ValueType, labels prometheus.Labels, name, help string, value uint64) {
 		c.metrics = append(c.metrics, prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), kind, float64(value)))
 	}
@@ -181,13 +172,13 @@ func (c *Collector) describe(counts map[openflow.PortNumber]openflow.PortCount) 
 			}
 		}
 	}
-	for s, n := range c.totals {
-		of := prometheus.Labels{"service": s.service, "at": s.at, "port": s.port, "vlan": s.vlan, "prefix": s.prefix}
-		emit(counter, of, "cairn_agent_service_packets_total", "Packets that the service's rules took here, at its ingress, a waypoint or its egress.", n.Packets)
+	for s, n := range totals {
+		of := prometheus.Labels{"service": s.Service, "at": s.At, "port": s.Port, "vlan": s.VLAN, "prefix": s.Prefix}
+		emit(counter, of, "cairn_agent_service_packets_total", "Packets that the service's rules took here, at its ingress, a waypoint or its egress.", n.Taken)
 		emit(counter, of, "cairn_agent_service_bytes_total", "Their bytes, as Ethernet frames without Cairn's headers.", n.Bytes)
 		emit(counter, of, "cairn_agent_service_drops_total", "Those of them that a filter or an appliance here did not pass. It lags by one scrape.", n.Dropped)
-		if policed, has := c.policed[s]; has {
-			emit(counter, of, "cairn_agent_service_policed_total", "Those of them that the ingress dropped for exceeding the service's bandwidth, since that was last set.", policed)
+		if n.HasPolicer {
+			emit(counter, of, "cairn_agent_service_policed_total", "Those of them that the ingress dropped for exceeding the service's bandwidth, since that was last set.", n.Policed)
 		}
 	}
 }

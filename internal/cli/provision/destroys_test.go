@@ -275,12 +275,17 @@ func TestARunWaitsForTheRationOfSearches(t *testing.T) {
 	})
 }
 
-func TestAnExchangeTooLongForOneWriteIsRefusedIfItWouldCostRoom(t *testing.T) {
+func TestAnExchangeTooLongForOneWriteIsRefused(t *testing.T) {
+	refusesALongExchange(t, "1M")
+	refusesALongExchange(t, "")
+}
+
+func refusesALongExchange(t *testing.T, bandwidth string) {
 	asShop(t, func(s *shop) {
 		rotated := func(by int) provision.Batch {
 			text := "name,prefix,from,to,bandwidth\n"
 			for i := range 300 {
-				text += fmt.Sprintf("s%d,10.%d.%d.0/24,w,e,1M\n", i, (i+by)%300/256, (i+by)%300%256)
+				text += fmt.Sprintf("s%d,10.%d.%d.0/24,w,e,%s\n", i, (i+by)%300/256, (i+by)%300%256, bandwidth)
 			}
 			return parse(text)
 		}

@@ -176,7 +176,7 @@ func (o *ordering) add(item Item, blockers []string) {
 			s.near = min(s.near, at)
 		}
 	}
-	if at, gone := o.removed[item.name()]; gone && plan.SpecRow(item.Put).Bandwidth != 0 { // It keeps its room only within one write.
+	if at, gone := o.removed[item.name()]; gone { // Between two writes it would be gone, and would lose its room.
 		s.tied = min(s.tied, at)
 	}
 	if item.Put == nil {
@@ -206,7 +206,7 @@ func cut(steps []step) (parts []part, _ error) {
 			end = last(tied)
 		}
 		if end == start {
-			return nil, items[start].blame(fmt.Errorf("to keep a pair together, or a service's bandwidth through an exchange, needs more changes at once than the %d of one write; make them in several steps. Nothing was sent", items[start:].room()))
+			return nil, items[start].blame(fmt.Errorf("to keep a pair together, or each service through an exchange of traffic, needs more changes at once than the %d of one write; make them in several steps. Nothing was sent", items[start:].room()))
 		}
 		parts, start = append(parts, part{Batch: items[start:end:end]}), end
 	}

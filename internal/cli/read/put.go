@@ -154,9 +154,11 @@ func (c call) warnOfHandOvers(batch provision.Batch, key keys.Public[keys.Applic
 	}
 }
 
-// checkRemovals looks for slips in a list that is short enough to have been typed. To remove what is absent would succeed.
+// checkRemovals looks for slips in a list that is short enough to have been typed. To remove what is absent would succeed,
+// so it refuses a list that names only services of the operators.
 func (c call) checkRemovals(batch provision.Batch, key keys.Public[keys.Application]) error {
 	const typed = 8
+	operators := 0
 	for _, item := range batch {
 		if item.Put != nil || len(batch) > typed {
 			break
@@ -164,10 +166,14 @@ func (c call) checkRemovals(batch provision.Batch, key keys.Public[keys.Applicat
 		if _, _, err := c.Revision(c.ctx, key.String(), item.Remove); !errors.Is(err, client.ErrNotFound) {
 			continue
 		}
+		stays := ""
 		if _, _, err := c.Revision(c.ctx, "", item.Remove); err == nil {
-			return fmt.Errorf("%s is a service of the operators, which only 'cairnctl plan draft --remove-service' removes; nothing was sent", item.Remove)
+			if operators++; operators == len(batch) {
+				return fmt.Errorf("%s is a service of the operators, which only 'cairnctl plan draft --remove-service' removes; nothing was sent", item.Remove)
+			}
+			stays = "; the operators' stays"
 		}
-		_, _ = fmt.Fprintln(c.progress, "warning: this key has no service named", item.Remove)
+		_, _ = fmt.Fprintf(c.progress, "warning: this key has no service named %s%s\n", item.Remove, stays)
 	}
 	return nil
 }

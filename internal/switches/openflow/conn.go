@@ -33,6 +33,8 @@ type Conn struct {
 	writing sync.Mutex
 	// fragments is the switch's way with IP fragments, as it last gave it.
 	fragments atomic.Uint32
+	// flowFlags are those of each flow that it writes.
+	flowFlags atomic.Uint32
 
 	failing sync.Once
 	err     error
@@ -242,7 +244,7 @@ func (c *Conn) Apply(changes []Change, groups ...Group) error {
 	const open, commit, discard, atomicAndOrdered, overhead = 0, 4, 6, 3, 2*headerSize + 8
 	bodies := make([][]byte, len(changes))
 	for i, change := range changes {
-		if bodies[i] = change.encode(); len(bodies[i])+overhead > maxMessage {
+		if bodies[i] = change.encode(uint16(c.flowFlags.Load())); len(bodies[i])+overhead > maxMessage {
 			return fmt.Errorf("a flow of %d bytes does not fit in a message", len(bodies[i]))
 		}
 	}

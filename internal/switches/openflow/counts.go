@@ -19,6 +19,30 @@ func (flowCounts) event()  {}
 func (portCounts) event()  {}
 func (meterCounts) event() {}
 
+// LastCount is that of a flow which has been removed, and has that key.
+type LastCount struct {
+	Key string
+	Count
+}
+
+func (LastCount) event() {}
+
+// AskForLastCounts has each flow that the connection writes from now on give a [LastCount].
+func (c *Conn) AskForLastCounts() {
+	const sendFlowRemoved = 1
+	c.flowFlags.Store(sendFlowRemoved)
+}
+
+func parseLastCount(b []byte) ([]Event, error) {
+	const fixedSize = 40
+	if len(b) < fixedSize {
+		return nil, errTruncated
+	}
+	match, _, err := parseMatch(b[fixedSize:])
+	f := Flow{Table: b[11], Priority: be.Uint16(b[8:]), Match: match}
+	return []Event{LastCount{f.Key(), Count{Packets: be.Uint64(b[24:]), Bytes: be.Uint64(b[32:])}}}, err
+}
+
 // FlowCounts returns those of the flows that have some cookies, by their keys. It asks for each cookie apart, so the switch forwards in between.
 func (c *Conn) FlowCounts(cookies []uint64) (map[string]Count, error) {
 	const allTables = 0xff

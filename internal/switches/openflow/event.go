@@ -6,7 +6,7 @@ import (
 	"strconv"
 )
 
-// Event is what a switch tells of: a [PortChange], a [Change] of its flows, a [GroupChange], a [MeterChange], or a [Frame].
+// Event is what a switch tells of: a [PortChange], a [Change] of its flows, a [GroupChange], a [MeterChange], a [LastCount], or a [Frame].
 type Event interface{ event() }
 
 func (PortChange) event() {}
@@ -88,6 +88,9 @@ type Frame struct {
 // decode returns the events in a message. Most kinds of message hold none.
 func decode(m message) ([]Event, error) {
 	b := m.body
+	if m.kind == typeFlowRemoved {
+		return parseLastCount(b)
+	}
 	if m.kind != typePacketIn && m.kind != typePortStatus && m.kind != typeMultipartReply && m.kind != typeRequestForward {
 		return nil, nil
 	}

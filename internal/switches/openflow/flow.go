@@ -50,7 +50,7 @@ type Change struct {
 	Remove bool
 }
 
-func (c Change) encode() []byte {
+func (c Change) encode(flags uint16) []byte {
 	const add, deleteStrict = 0, 4
 	command, instructions := uint8(add), c.instructions()
 	if c.Remove {
@@ -58,7 +58,7 @@ func (c Change) encode() []byte {
 	}
 	var cookieMask uint64
 	// A table that evicts takes the least important of the flows that have a timeout.
-	flagsAndImportance := [2]uint16{0, math.MaxUint16}
+	flagsAndImportance := [2]uint16{flags, math.MaxUint16}
 	timeouts := [2]uint16{0, c.HardTimeout}
 	head := pack(c.Cookie, cookieMask, c.Table, command, timeouts, c.Priority, [3]uint32{none, none, none}, flagsAndImportance)
 	return slices.Concat(head, namingTagOnce(c.Match).encode(), instructions)

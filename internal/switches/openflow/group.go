@@ -51,14 +51,14 @@ type GroupChange struct{ ID GroupID }
 
 func (GroupChange) event() {}
 
-// WatchRequests asks for every [GroupChange] and [MeterChange] from now on, and for no word of ports, frames or expired flows.
+// WatchRequests asks for every [GroupChange], [MeterChange] and [LastCount] from now on, and for no word of ports or frames.
 func (c *Conn) WatchRequests() error {
-	const frames, ports, expiries, requests, ofGroups, ofMeters = 1, 3, 5, 11, 1, 2
+	const frames, ports, removals, requests, ofGroups, ofMeters, forAnyReason = 1, 3, 5, 11, 1, 2, 0x3f
 	mask := func(kind uint16, bits uint32) []byte { return item(kind, pack(bits)) }
 	c.calling.Lock()
 	defer c.calling.Unlock()
 	return c.call(func(xid uint32) []byte {
-		return appendMessage(nil, typeSetAsync, xid, slices.Concat(mask(frames, 0), mask(ports, 0), mask(expiries, 0), mask(requests, ofGroups|ofMeters)))
+		return appendMessage(nil, typeSetAsync, xid, slices.Concat(mask(frames, 0), mask(ports, 0), mask(removals, forAnyReason), mask(requests, ofGroups|ofMeters)))
 	})
 }
 

@@ -20,6 +20,7 @@ const (
 	EthDst    = basic | 3
 	EthSrc    = basic | 4
 	EthType   = basic | 5
+	IPProto   = basic | 10
 	IPv4Dst   = basic | 12
 	IPv6Dst   = basic | 27
 	MPLSLabel = basic | 34

@@ -30,6 +30,7 @@ const (
 	typeGetConfigReply   messageType = 8
 	typeSetConfig        messageType = 9
 	typePacketIn         messageType = 10
+	typeFlowRemoved      messageType = 11
 	typePortStatus       messageType = 12
 	typePacketOut        messageType = 13
 	typeFlowMod          messageType = 14

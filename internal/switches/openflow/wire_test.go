@@ -97,6 +97,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(unhex(monitored))
 	f.Add(portStatus(0, 4))
 	f.Add(appendMessage(nil, typeRequestForward, 0, appendMessage(nil, typeGroupMod, 1, NoGroup(AllGroups).encode())))
+	f.Add(appendMessage(nil, typeFlowRemoved, 0, pack([40]byte{}, Match{Exactly(InPort, uint32(1))}.encode())))
 	f.Add(appendMessage(nil, typePacketIn, 0, pack([16]byte{}, Match{Exactly(InPort, uint32(1))}.encode(), [20]byte{})))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		m, err := readMessage(bytes.NewReader(raw))
@@ -126,9 +127,9 @@ func FuzzDecode(f *testing.F) {
 				a.Output()
 				_, whole = a.String(), whole && len(a.item)%8 == 0
 			}
-			again := Flow{Table: c.Table, Priority: c.Priority, Cookie: c.Cookie, HardTimeout: be.Uint16(Change{Flow: c.Flow}.encode()[20:])}
+			again := Flow{Table: c.Table, Priority: c.Priority, Cookie: c.Cookie, HardTimeout: be.Uint16(Change{Flow: c.Flow}.encode(0)[20:])}
 			var rest []byte
-			again.Match, rest, err = parseMatch(Change{Flow: c.Flow}.encode()[40:])
+			again.Match, rest, err = parseMatch(Change{Flow: c.Flow}.encode(0)[40:])
 			if err = errors.Join(err, again.parseInstructions(rest)); whole && (err != nil || !reflect.DeepEqual(again, c.Flow)) {
 				t.Errorf("%+v became %+v: %v", c.Flow, again, err)
 			}

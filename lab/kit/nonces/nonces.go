@@ -29,5 +29,3 @@ func (l *Log) Next(number, nonce uint64, entry [32]byte) bool {
 	return true
 }
 
-// Inherit takes a write from before an upgrade was finalized. It applied whatever its nonce said, and a later one may follow it.
-func (l *Log) Inherit(number uint64, entry [32]byte) { l.last, l.entry = number, entry }
