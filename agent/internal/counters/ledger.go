@@ -76,8 +76,11 @@ func newLedger(kept books, found bool) *ledger {
 }
 
 func (l *ledger) put(key string, r rule) {
+	if _, has := l.Totals[r.series]; !has {
+		l.Totals[r.series] = total{}
+	}
 	was, had := l.rules[key]
-	if l.rules[key], l.Totals[r.series] = r, l.Totals[r.series]; had && was != r {
+	if l.rules[key] = r; had && was != r {
 		l.doubt(was.series)
 		l.doubt(r.series)
 	}

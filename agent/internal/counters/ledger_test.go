@@ -53,7 +53,8 @@ func (m *model) lay(r rule) {
 	if m.put(r.Taken+"'s rule", r); r.Taken != m.rule.Taken {
 		m.remove(m.rule.Taken+"'s rule", time.Time{})
 	}
-	m.rule, m.flows[r.Taken], m.flows[r.Passed] = r, m.flows[r.Taken], m.flows[r.Passed]
+	m.rule = r
+	m.send(0, 0, 0) // That writes the flows which are new.
 	for key, last := range m.flows {
 		if key != r.Taken && key != r.Passed {
 			delete(m.flows, key)
