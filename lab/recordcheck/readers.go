@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/lab/kit/entries"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -257,7 +256,6 @@ func (q *Read) noteFlows(at int, flows []*client.Flow) {
 			q.Flows[rec.slot(at, int(f.Priority))] = f.Cookie
 		case f.Table == lootTable:
 			q.Loot = append(q.Loot, at)
-		case *from != "" && f.Table == entries.Forwards().Table: // The last release's rules keep no more of it.
 		case f.Entry == "":
 			q.Strays = append(q.Strays, f.String())
 		}

@@ -22,10 +22,7 @@ type app struct {
 var apps = []*app{{name: "shop", quota: 30, holders: 2}, {name: "bank", quota: 14, holders: 1}}
 
 func (a *app) terms(quota int) string {
-	terms := fmt.Sprintf("%s,anywhere,services=%d", a.name, quota)
-	if deskRelease.Load() == bin { // The last release lacks it.
-		terms += ",hand-over"
-	}
+	terms := fmt.Sprintf("%s,anywhere,hand-over,services=%d", a.name, quota)
 	if !rec.sellsLines(a) {
 		terms += fmt.Sprint(",prefix=", applications)
 	}
