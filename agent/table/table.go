@@ -45,7 +45,7 @@ type (
 	Hops = segment.Hops
 	// Adjacency is a switch's number for a link, or for parallel links. The agent gives their ports to a SegmentRouter.
 	Adjacency = segment.Adjacency
-	// Class selects a packet's backups.
+	// Class selects a packet's backups. If it is Once, a packet that takes a backup is to take no further one on that leg.
 	Class = segment.Class
 	// Backup has the Hops for the packets of a Class while no link of the adjacency Failed is live. Unless Next is 0, it is for
 	// those whose next hop is that, and replaces both hops. A packet on a backup takes no other.

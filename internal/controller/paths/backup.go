@@ -35,8 +35,16 @@ type leeway struct {
 	way      segment.Hops
 }
 
-// narrow adds a service whose path costs so much, and which must also keep to a ban.
-func (x *index) narrow(l *leeway, t *fabric.Terms, cost uint64, ban diverse.Ban, c fabric.Crossing) {
+// spareOf returns what one backup may add to the cost of a path with so many legs, each of which may be on one.
+func spareOf(t *fabric.Terms, cost uint64, legs int) uint64 {
+	if t.OneBackupALeg() {
+		return t.Spare(cost) / uint64(max(1, legs))
+	}
+	return t.Spare(cost)
+}
+
+// narrow adds a service that has so much cost to spare, and which must also keep to a ban.
+func (x *index) narrow(l *leeway, t *fabric.Terms, spare uint64, ban diverse.Ban, c fabric.Crossing) {
 	if l.Leeway == nil {
 		l.Leeway = lawful.NewLeeway(x.plan)
 	}
@@ -44,7 +52,7 @@ func (x *index) narrow(l *leeway, t *fabric.Terms, cost uint64, ban diverse.Ban,
 	if peer, _, _ := x.Hop(c.Switch, c.Hop); c.Next != 0 {
 		spared += x.Cost(peer, c.Next)
 	}
-	margin := t.Margin(route.Route{Cost: cost}, ban)
+	margin := t.Margin(spare, ban)
 	l.Narrow(margin, spared)
 	l.ban = diverse.Ban{Switches: append(l.ban.Switches, margin.Switches...), Links: append(l.ban.Links, margin.Links...)}
 	l.costed = l.costed || t.Limits.MaxCost > 0
@@ -88,7 +96,7 @@ func (x *index) leewayOf(t *turn) (l leeway, ok bool) {
 			return l, false
 		}
 		terms := x.Terms(&s.Service)
-		if x.narrow(&l, terms, s.cost, diverse.Ban{}, t.Crossing); s.paired {
+		if x.narrow(&l, terms, s.spare, diverse.Ban{}, t.Crossing); s.paired {
 			l.reserve(terms.Current(), t.Crossing)
 		}
 		alike.put(string(s.Constraints), !s.paired && !s.costed)
@@ -96,19 +104,20 @@ func (x *index) leewayOf(t *turn) (l leeway, ok bool) {
 	return l, l.Leeway != nil
 }
 
-// unlawfulBackups returns the places of those that a chain of the present constraints would take at its crossings, and may not.
-func (x *index) unlawfulBackups(b *book, chain *fabric.Chain, cost uint64, crossings []fabric.Crossing) (places []fabric.Place) {
-	class := b.Class(chain)
+// unlawfulBackups returns the places of those that a chain of the present constraints would take on a leg, and may not.
+// One that goes round a link which has left the plan leads where nobody can follow.
+func (x *index) unlawfulBackups(b *book, chain *fabric.Chain, spare uint64, from ident.Switch, send *segment.Send) (places []fabric.Place) {
+	crossings, _, _ := x.AppendCrossings(make([]fabric.Crossing, 0, 32), from, send.Class, send.Hops)
 	for _, c := range crossings {
 		key, hops := x.Backup(c)
-		if c.BackupKey = key; hops == nil || c.Class != class {
+		if c.BackupKey = key; hops == nil {
 			continue
 		}
 		var l leeway
-		if x.narrow(&l, b.Terms, cost, diverse.Ban{}, c); b.service.paired && chain.Egress() != nil {
+		if x.narrow(&l, b.Terms, spare, diverse.Ban{}, c); b.service.paired && chain.Egress() != nil {
 			l.reserve(chain, c)
 		}
-		if !x.allows(&l, c.Switch, hops) {
+		if _, planned := x.Target(c); !planned || !x.allows(&l, c.Switch, hops) {
 			places = append(places, fabric.Place{Switch: c.Switch, Key: key.Backup(nil).Entry().Key})
 		}
 	}
@@ -122,14 +131,14 @@ func (x *index) clearing(b *book, c *fabric.Chain, l layout) (steps []step) {
 		return nil
 	}
 	var path route.Route
-	var crossings []fabric.Crossing
 	for i, leg := range l.legs {
 		x.Extend(&path, l.stops[i].Switch, leg)
-		crossings, _, _ = x.AppendCrossings(crossings, l.stops[i].Switch, b.Class(c), leg)
 	}
-	for _, at := range x.unlawfulBackups(b, c, path.Cost, crossings) {
-		e, _, _ := x.Entry(at)
-		steps = append(steps, removal(at.Switch, e))
+	for i, leg := range l.legs {
+		for _, at := range x.unlawfulBackups(b, c, spareOf(b.Terms, path.Cost, len(l.legs)), l.stops[i].Switch, &segment.Send{Class: b.Class(c), Hops: leg}) {
+			e, _, _ := x.Entry(at)
+			steps = append(steps, removal(at.Switch, e))
+		}
 	}
 	return steps
 }

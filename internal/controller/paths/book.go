@@ -135,15 +135,20 @@ func (b *book) outdated(c *fabric.Chain) bool {
 	return c != nil && (c.End() != b.service.To || b.Limits != nil && c.Terms != b.Digest)
 }
 
-// unprotecting returns the steps by which a chain from before the present constraints takes no more backups, as those were laid for other terms.
-func (b *book) unprotecting() (steps []step) {
-	if b.Limits == nil || b.current == nil || b.current.Terms == b.Digest {
+// reclassing returns the steps that give a chain its class under the present rules. One from before the present constraints takes no
+// more backups, as those were laid for other terms.
+func (b *book) reclassing() (steps []step) {
+	if b.Limits == nil || b.current == nil {
 		return nil
 	}
+	class := segment.Unprotected
+	if b.current.Terms == b.Digest {
+		class = b.Class(b.current)
+	}
 	for i, held := range b.current.Rules {
-		if held != nil && held.Send != nil && held.Send.Class != segment.Unprotected {
+		if held != nil && held.Send != nil && held.Send.Class != class {
 			r := held.Rule
-			r.Send = &segment.Send{Leg: r.Send.Leg, Class: segment.Unprotected, Hops: r.Send.Hops}
+			r.Send = &segment.Send{Leg: r.Send.Leg, Class: class, Hops: r.Send.Hops}
 			steps = append(steps, step{b.current.Stops[i].Switch, segment.Step{Entry: r.Entry(), Expect: held.Entry.Fingerprint()}})
 		}
 	}
@@ -152,7 +157,7 @@ func (b *book) unprotecting() (steps []step) {
 
 // corrections returns the steps that bring a chain to its service's present terms, and need no search.
 func (x *index) corrections(b *book) []step {
-	if steps := b.unprotecting(); len(steps) > 0 {
+	if steps := b.reclassing(); len(steps) > 0 {
 		return steps
 	}
 	return x.policing(b, x.rateOf(b), b.overbooks())

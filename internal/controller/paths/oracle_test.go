@@ -93,7 +93,7 @@ func (e *epoch) forbids(s plan.Service, l plan.Link) bool {
 	return slices.ContainsFunc(e.ducts(l), func(duct string) bool { return slices.Contains(c.GetAvoidDucts(), duct) })
 }
 
-// keeps reports whether a trip kept to a service's constraints. A cost holds for one backup at a time, and by the plan's costs.
+// keeps reports whether a trip kept to a service's constraints. A cost holds by the plan's costs.
 func (e *epoch) keeps(s plan.Service, t *trip) bool {
 	var cost uint64
 	for _, l := range t.links {
@@ -102,7 +102,7 @@ func (e *epoch) keeps(s plan.Service, t *trip) bool {
 		}
 	}
 	most := s.Constraints.Wire().GetMaxCost()
-	return most == 0 || cost <= most || t.backups > 1 || t.out == nil
+	return most == 0 || cost <= most || t.out == nil
 }
 
 func (e *epoch) fallTogether(a, b plan.Link) bool {

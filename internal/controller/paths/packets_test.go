@@ -120,7 +120,7 @@ func (p *plane) admit(in probe) (rule *segment.Rule) {
 }
 
 func (p *plane) travel(t *trip, send *segment.Send) bool {
-	for hops := send.Hops; len(hops) > 0; {
+	for hops, class := send.Hops, send.Class; len(hops) > 0; {
 		if p.hop(t, hops[0]) {
 			hops = hops[1:]
 			continue
@@ -130,14 +130,16 @@ func (p *plane) travel(t *trip, send *segment.Send) bool {
 		}
 		var taken *segment.Backup
 		for i, b := range p.table(t.at()).Backups {
-			if b.Failed == hops[0] && (b.Class == send.Class || p.defect == ignoresClasses) && (b.Next == 0 && taken == nil || len(hops) > 1 && b.Next == hops[1]) {
+			if b.Failed == hops[0] && (b.Class == class || p.defect == ignoresClasses) && (b.Next == 0 && taken == nil || len(hops) > 1 && b.Next == hops[1]) {
 				taken = &p.table(t.at()).Backups[i]
 			}
 		}
 		if taken == nil {
 			return false
 		}
-		t.backups++
+		if t.backups++; class.Once() && send.Hops.Size() <= segment.MaxOnceSize {
+			class = segment.Unprotected
+		}
 		for _, a := range taken.Hops {
 			if !p.hop(t, a) {
 				return false

@@ -296,7 +296,7 @@ func (p *pair) reservation(i int, r, room route.Route) (l layout, ok bool) {
 	ban.Links = append(slices.Clip(ban.Links), p.beyond(s.service)...)
 	for _, c := range crossings {
 		var within leeway
-		p.narrow(&within, s.Terms, r.Cost, ban, c)
+		p.narrow(&within, s.Terms, spareOf(s.Terms, r.Cost, len(l.legs)), ban, c)
 		if hops := p.backup(p.guard(c), &within, useless); hops != nil && size+len(hops)+3 <= maxReserved {
 			l.reserved, size = append(l.reserved, segment.Way{From: c.Switch, Protects: c.Turn, Hops: hops}), size+len(hops)+3
 		}

@@ -152,10 +152,13 @@ type layout struct {
 // layout cuts a route into legs, at its waypoints and wherever a header is full. It is not ok if that takes too many.
 func (x *index) layout(b *book, r route.Route) (l layout, ok bool) {
 	hops, waypoints := x.legHops(b, b.service.From, r.Links), r.Waypoints()
-	start, size := 0, 0
+	start, size, room := 0, 0, segment.MaxLegSize
+	if b.OneBackupALeg() {
+		room = segment.MaxOnceSize
+	}
 	for i, sw := range r.Switches {
 		filter := slices.Contains(waypoints, i)
-		if i == 0 || i == len(hops) || filter || size+hops[i].Size() > segment.MaxLegSize {
+		if i == 0 || i == len(hops) || filter || size+hops[i].Size() > room {
 			if l.stops = append(l.stops, segment.Stop{Switch: ident.Switch(sw), Filter: filter}); i > 0 {
 				l.legs = append(l.legs, hops[start:i])
 			}

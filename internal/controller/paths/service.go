@@ -48,7 +48,7 @@ type verdict struct {
 	barred, whole bool
 	// unfinished says that its chain is not as it would be made now, or that another is laid beside it. retired says that it has chains to remove.
 	unfinished, retired bool
-	// misclassed says that its chain still takes the backups of former constraints, or is policed at a former rate.
+	// misclassed says that its chain still takes the backups of a former class, or is policed at a former rate.
 	misclassed bool
 	// costed says that its constraints bound its cost.
 	costed bool
@@ -60,9 +60,9 @@ type verdict struct {
 	unsure bool
 	roles  netfile.RoleSet
 	booking
-	// class is that of its chain, if the chain is fresh, and cost what its legs cost.
+	// class is that of its chain, if the chain is fresh, and spare what one backup may add to its cost.
 	class segment.Class
-	cost  uint64
+	spare uint64
 	// rerouted is the date of its chain, unless that is the first, as it was laid.
 	rerouted int64
 	// condemned has the rules, and the backups of its class, that its terms forbid.
@@ -195,7 +195,9 @@ func (x *index) judge(s *service) (j judgement) {
 	for i, stop := range c.Stops {
 		ok := c.Rules[i] != nil
 		if ok && i < len(c.Stops)-1 {
-			j.crossings, ok = x.AppendLeg(j.crossings, c, i)
+			if j.crossings, ok = x.AppendLeg(j.crossings, c, i); !ok && b.Limits != nil {
+				j.crossings = x.appendStump(j.crossings, stop.Switch, c.Rules[i].Send)
+			}
 		}
 		if stop.Filter && s.duplex != nil {
 			j.waypoints = append(j.waypoints, stop.Switch)
@@ -212,10 +214,20 @@ func (x *index) judge(s *service) (j judgement) {
 		j.class = b.Class(c)
 	}
 	if b.Limits != nil && c.Terms == b.Digest { // One of former constraints takes no backups at all.
-		j.cost = x.Reach(c).Cost
-		j.condemned = append(j.condemned, x.unlawfulBackups(b, c, j.cost, j.crossings)...)
+		j.spare = spareOf(b.Terms, x.Reach(c).Cost, len(c.Stops)-1)
+		for i, r := range c.Rules {
+			if r != nil && r.Send != nil {
+				j.condemned = append(j.condemned, x.unlawfulBackups(b, c, j.spare, c.Stops[i].Switch, r.Send)...)
+			}
+		}
 	}
 	return j
+}
+
+// appendStump appends the crossings of a leg that has lost a link to the plan. Its packets still come that far, and take the backups on the way.
+func (x *index) appendStump(crossings []fabric.Crossing, from ident.Switch, send *segment.Send) []fabric.Crossing {
+	crossings, _, _ = x.AppendCrossings(crossings, from, send.Class, send.Hops[:len(x.Switches(from, send.Hops))])
+	return crossings
 }
 
 func (x *index) record(s *service, j judgement) {
@@ -248,9 +260,12 @@ func (x *index) enlist(s *service) {
 	}
 	was := [...]bool{s.works, s.withheld, s.onBackup}
 	s.works, s.withheld, s.onBackup, s.idle = s.whole, false, false, idleness{}
-	drained := false
+	drained, ride := false, fabric.Ride{}
 	for i := 0; i < len(s.turns); i += x.passages[s.turns[i]].Hops() {
-		p := x.passages[s.turns[i]]
+		if ride != (fabric.Ride{}) && x.turns.at(s.turns[i-1]).Next == 0 { // A leg starts.
+			ride = fabric.Ride{}
+		}
+		p := ride.Take(x.passages[s.turns[i]])
 		s.works, s.onBackup = s.works && p.Carries(), s.onBackup || p.Way != fabric.Direct
 		drained, s.withheld = drained || p.Withheld, s.withheld || p.Withheld && !p.Carries()
 	}
@@ -279,6 +294,6 @@ func (x *index) enlist(s *service) {
 }
 
 func (x *index) setMoving(s *service) {
-	// A cost is kept to for one backup at a time, so such a path leaves one at once.
+	// A path with a bound on its cost takes no second backup, so it leaves the first at once.
 	x.moving.put(s, !s.barred && s.slot == 0 && (s.unfinished || s.onBackup && s.costed || x.rejoins(s)))
 }

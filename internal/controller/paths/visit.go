@@ -106,8 +106,8 @@ func (x *index) carries(c *fabric.Chain, stop int) bool {
 		return false
 	}
 	crossings, ok := x.AppendLeg(make([]fabric.Crossing, 0, 32), c, stop)
-	for i := 0; ok && i < len(crossings); {
-		p := x.Passage(crossings[i])
+	for i, ride := 0, (fabric.Ride{}); ok && i < len(crossings); {
+		p := ride.Take(x.Passage(crossings[i]))
 		ok, i = p.Carries() && !p.Withheld, i+p.Hops()
 	}
 	return ok

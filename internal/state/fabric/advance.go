@@ -50,7 +50,7 @@ func recordOf(raw []byte) Record {
 	return Record{string(value), date, true}
 }
 
-// Reaches reports whether Advance can move a loaded fabric to a version: it has the same seed, and all the same switches.
+// Reaches reports whether Advance can move a loaded fabric to a version: it has the same rules and seed, and all the same switches.
 func (f *Fabric) Reaches(v *view.View) bool {
 	seed, _ := v.Seed()
 	for sw := 0; sw < len(f.names) && v.Plan().Hash() != f.plan.Hash(); sw++ {
@@ -58,7 +58,7 @@ func (f *Fabric) Reaches(v *view.View) bool {
 			return false
 		}
 	}
-	return seed == f.seed
+	return seed == f.seed && v.Rules() == f.view.Rules()
 }
 
 // difference is how some switches differ between two versions.

@@ -55,6 +55,8 @@ const (
 type Passage struct {
 	Way      Way
 	Withheld bool
+	// Spends says that it is a backup of a class that is Once.
+	Spends bool
 }
 
 // Carries reports whether packets get past.
@@ -68,13 +70,25 @@ func (p Passage) Hops() int {
 	return 1
 }
 
+// Ride is a packet on one leg.
+type Ride struct{ spent bool }
+
+// Take returns what the next passage comes to, after those before it.
+func (r *Ride) Take(p Passage) Passage {
+	if p.Spends && r.spent {
+		return Passage{Way: Cut}
+	}
+	r.spent = r.spent || p.Spends
+	return p
+}
+
 // Passage returns what becomes of a crossing's packets.
 func (f *Fabric) Passage(c Crossing) Passage {
 	switch _, state, _ := f.Hop(c.Switch, c.Hop); {
 	case state.Carries():
-		return Passage{Direct, state.Withheld()}
+		return Passage{Way: Direct, Withheld: state.Withheld()}
 	case state != Down:
-		return Passage{Lost, state.Withheld()}
+		return Passage{Way: Lost, Withheld: state.Withheld()}
 	}
 	return f.Standby(c)
 }
@@ -97,11 +111,11 @@ func (f *Fabric) Standby(c Crossing) Passage {
 	end, worst := f.Travel(c.Switch, hops)
 	switch target, _ := f.Target(Crossing{c.Switch, key}); {
 	case !worst.Carries() || end != target:
-		return Passage{Cut, worst.Withheld()}
+		return Passage{Way: Cut, Withheld: worst.Withheld()}
 	case key.Next == 0:
-		return Passage{RoundLink, worst.Withheld()}
+		return Passage{RoundLink, worst.Withheld(), c.Class.Once()}
 	}
-	return Passage{RoundSwitch, worst.Withheld()}
+	return Passage{RoundSwitch, worst.Withheld(), c.Class.Once()}
 }
 
 // Target returns where the backup of a crossing must end.

@@ -200,9 +200,10 @@ func (f *Fabric) follow(found *Finding, c *Course, outcome func(int) *Outcome) (
 			found.stop(Rewired, stop.Switch, "")
 			return false
 		}
-		for end := next + int(stop.Crossings); next < end; {
+		for end, ride := next+int(stop.Crossings), (Ride{}); next < end; {
 			o := outcome(next)
-			if found.add(o.Finding); !o.Carries() {
+			if found.add(o.Finding); !ride.Take(o.Passage).Carries() {
+				found.stop(LinkDown, o.Switch, o.Port)
 				return false
 			}
 			next += o.Hops()

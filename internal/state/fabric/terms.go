@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -154,10 +155,20 @@ func (t *Terms) class(number uint32, c *segment.Chain) segment.Class {
 	// The high bits name the owner, or one could search for constraints that have another's class. The first few leave more bits to the hash.
 	const few, fewBits, manyBits = 16, 27, 19
 	owner := segment.Class(t.Service.Owner)
+	class := max(owner<<fewBits|segment.Class(hash>>(64-fewBits)), segment.Unprotected+1)
 	if owner >= few {
-		return 1<<31 | (owner-few)<<manyBits | segment.Class(hash>>(64-manyBits))
+		class = 1<<31 | (owner-few)<<manyBits | segment.Class(hash>>(64-manyBits))
 	}
-	return max(owner<<fewBits|segment.Class(hash>>(64-fewBits)), segment.Unprotected+1)
+	if t.fabric.view.Rules() < evidence.Rules5 {
+		return class
+	}
+	return class.WithOnce(t.OneBackupALeg())
+}
+
+// OneBackupALeg reports whether the service's packets may take no more, since their costs would add up. Before rules 5, controllers
+// of the last release may be deciding too.
+func (t *Terms) OneBackupALeg() bool {
+	return t.Limits != nil && t.Limits.MaxCost > 0 && t.fabric.view.Rules() >= evidence.Rules5
 }
 
 // Rule returns the one for a stop of a chain. Hops are those of the leg that starts there.

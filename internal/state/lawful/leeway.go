@@ -7,7 +7,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
-	"github.com/cairn-sdn/cairn/internal/state/route"
 )
 
 // Leeway is what some services allow the backup of a link that they cross. A nil Leeway allows any.
@@ -32,16 +31,22 @@ type Margin struct {
 	Cost uint64
 }
 
-// Margin returns that of a path which keeps to the terms. The ban is what a partner's path adds to them.
-func (t Terms) Margin(path route.Route, ban diverse.Ban) Margin {
-	m := Margin{ban, math.MaxUint64 / 2}
+// Spare returns how much dearer a path of some cost, which keeps to the terms, may become.
+func (t Terms) Spare(cost uint64) uint64 {
+	const plenty = math.MaxUint64 / 2
+	if t.Limits == nil || t.Limits.MaxCost == 0 {
+		return plenty
+	}
+	return min(plenty, t.Limits.MaxCost-cost)
+}
+
+// Margin returns that of a path with so much cost to spare. The ban is what a partner's path adds to the terms.
+func (t Terms) Margin(spare uint64, ban diverse.Ban) Margin {
+	m := Margin{ban, spare}
 	if t.Limits == nil {
 		return m
 	}
 	m.Switches, m.Links = slices.Concat(ban.Switches, t.Limits.Switches), slices.Concat(ban.Links, t.Limits.AllLinks(t.Plan))
-	if t.Limits.MaxCost > 0 {
-		m.Cost = min(m.Cost, t.Limits.MaxCost-path.Cost)
-	}
 	return m
 }
 

@@ -11,6 +11,8 @@ type Hops []Adjacency
 const (
 	MaxLegSize    = 78
 	MaxBackupSize = 40
+	// MaxOnceSize is that of the longest leg whose packets bear their class in one place, where a switch can change it.
+	MaxOnceSize = 20
 )
 
 // The highest numbers that have the sizes 1, 2 and 4.
@@ -51,6 +53,22 @@ const (
 	// Unprotected is the class for which no backup is ever laid.
 	Unprotected Class = 1
 )
+
+// onceBits are all set in a class that is Once.
+const onceBits Class = 7
+
+// Once reports whether a packet of the class takes at most one backup on a leg of up to [MaxOnceSize]: the first makes it Unprotected.
+func (c Class) Once() bool { return c&onceBits == onceBits }
+
+// WithOnce returns the nearest class that is Once, or that is not.
+func (c Class) WithOnce(once bool) Class {
+	if once {
+		return c | onceBits
+	} else if c.Once() {
+		return c - 1
+	}
+	return c
+}
 
 // Turn is a hop, and the one after it or 0 at the end of a leg.
 type Turn struct{ Hop, Next Adjacency }

@@ -212,9 +212,9 @@ func (f *follower) travel(steps []Step, at Step) {
 	f.learnWay(from, send.Hops)
 	var room [32]fabric.Crossing
 	crossings, _, whole := f.fabric().AppendCrossings(room[:0], from, send.Class, send.Hops)
-	for len(crossings) > 0 {
+	for ride := (fabric.Ride{}); len(crossings) > 0; {
 		x := crossings[0]
-		passage := f.passage(x)
+		passage := ride.Take(f.passage(x))
 		if len(f.fabric().Links(x.Switch, x.Hop)) == 0 { // A later view has come meanwhile.
 			f.end(append(steps, at), Unknown)
 			return

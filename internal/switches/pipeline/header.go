@@ -21,7 +21,7 @@ import (
 // A backup's last 15 nibbles are in an MPLS header and its address. Writing those reads nothing of the leg's header, so all the
 // services on a backup with no wrapper share the datapath's cache entries. [Compiler.BackupFlows] says when it is a wrapper alone.
 const (
-	legRoom, wrapperRoom, labelRoom = 20, 32, 15
+	legRoom, wrapperRoom, labelRoom = segment.MaxOnceSize, 32, 15
 	// widestHop is in nibbles. No hop is split between two headers.
 	widestHop = 4
 

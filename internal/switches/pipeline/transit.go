@@ -148,10 +148,14 @@ func (c *Compiler) BackupFlows(b *segment.Backup) ([]openflow.Flow, error) {
 	if b.Next != 0 {
 		next = codeOf(b.Next)
 	}
+	var spend actions
+	if b.Class.Once() {
+		spend = actions{class.Load(uint64(segment.Unprotected))}
+	}
 	turn := func(push actions, more ...openflow.Field) openflow.Flow {
 		return Backup.permit(
 			append(more, failed.Is(codeOf(b.Failed)), code.Is(next), ofType(openflow.TypeNSH), address{}.with(class, uint64(b.Class)).field()),
-			slices.Concat(leaveHeader(), push, actions{lookingAhead.Load(0)}, nextHop(), actions{openflow.Exit()})...)
+			slices.Concat(spend, leaveHeader(), push, actions{lookingAhead.Load(0)}, nextHop(), actions{openflow.Exit()})...)
 	}
 	if !c.sw.Kernel || b.Hops.Size() > wrapperRoom {
 		return []openflow.Flow{turn(pushBackup(b.Hops))}, nil

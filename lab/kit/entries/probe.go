@@ -49,6 +49,9 @@ func (t *Table) Forward(p *Probe, ports Ports) (port string, sent bool) {
 		}
 		if b, laid := t.item(wanted.Entry().Key).(segment.Backup); laid {
 			p.Hops, p.OnBackup = slices.Concat(b.Hops, p.Hops[skip:]), len(b.Hops)
+			if p.Class.Once() {
+				p.Class = segment.Unprotected
+			}
 			return t.Forward(p, ports)
 		}
 	}

@@ -37,7 +37,7 @@ func goesRoundFailures(n *network) {
 }
 
 func takesOnlyItsClassesBackups(n *network) {
-	const class = 1<<32 - 1
+	const class = 1<<32 - 2
 	avoiding, unprotected := red, red6
 	avoiding.class, unprotected.class = class, segment.Unprotected
 	n.add(avoiding, unprotected, blue)

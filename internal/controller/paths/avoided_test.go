@@ -1,0 +1,64 @@
+package paths_test
+
+import (
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func (w *world) unwire(a, b string) *pb.PlanEdit {
+	return &pb.PlanEdit{Unwire: []*pb.PlanPort{{Switch: uint32(w.id(a)), Port: b}}}
+}
+
+// reduct puts a link in other ducts.
+func (w *world) reduct(a, b, ducts string) {
+	id, _ := w.View.Plan().LinkAt(w.id(a), b)
+	l, edit := w.View.Plan().Link(id), w.unwire(a, b)
+	edit.Wire = []*pb.PlanLink{{A: uint32(l.A), APort: l.APort, B: uint32(l.B), BPort: l.BPort, Floor: l.Floor, Ducts: ducts}}
+	w.edit(edit)
+}
+
+func TestAPathThatHasLostALinkToThePlanTakesNoForbiddenBackup(t *testing.T) {
+	w := laid(t, "a-m m-n n-o o-z a-b:50 b-n:50 b-z:500", "")
+	w.reduct("b", "z", "bridge")
+	w.putPay("z", &pb.ServiceConstraints{AvoidDucts: []string{"bridge"}})
+	w.settle()
+	w.edit(w.unwire("o", "z"))
+	w.cut[w.link("a", "m")] = true
+	w.settle()
+	if trip := w.plane().send(probeOf(*w.pay())); trip.backups != 1 {
+		t.Fatalf("its packets take %d backups", trip.backups)
+	}
+	w.reduct("a", "b", "bridge")
+	w.tick()
+	if trip := w.plane().send(probeOf(*w.pay())); len(trip.links) > 0 {
+		t.Errorf("its packets cross %v", trip.links)
+	}
+}
+
+// Each backup adds 30 to a cost of 30.
+func TestBackupsDoNotAddUpPastACost(t *testing.T) {
+	for _, c := range []struct {
+		middle      string
+		via         netfile.Role
+		most        uint64
+		first, both string
+	}{
+		{"m", "", 60, "a b m n z", ""},
+		{"f", "firewall", 60, "", ""},
+		{"f", "firewall", 90, "a b f n z", "a b f n c z"},
+	} {
+		w := laid(t, "a-"+c.middle+" "+c.middle+"-n n-z a-b:20 b-"+c.middle+":20 n-c:20 c-z:20", c.via)
+		w.putPay("z", &pb.ServiceConstraints{MaxCost: c.most})
+		w.settle()
+		w.cut[w.link("a", c.middle)] = true
+		w.expect(c.first)
+		w.cut[w.link("n", "z")] = true
+		w.expect(c.both)
+		if w.settle(); (fabric.New(w.View).Status(w.pay()).State == fabric.Stopped) != (c.both == "") {
+			t.Errorf("%+v: the status is %+v", c, fabric.New(w.View).Status(w.pay()))
+		}
+	}
+}
