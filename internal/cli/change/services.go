@@ -156,8 +156,8 @@ func (w *world) hearing() *world {
 	return &heard
 }
 
-// loosened names the services that keep their constraints, and from which the change takes a link or duct that they name, or
-// opens a port whose link they had to avoid. That does not depend on which links are up.
+// loosened names the services that keep their constraints, and for which the change opens a port whose link they had to avoid,
+// or before rules 5 takes away a name. That does not depend on which links are up.
 func (p *Proposal) loosened(were, are []plan.Service) (names []string) {
 	constraints, loose := map[string]plan.Constraints{}, map[plan.Constraints]bool{}
 	for _, s := range were {
@@ -175,7 +175,7 @@ func (p *Proposal) loosened(were, are []plan.Service) (names []string) {
 				id, wired := p.Next.LinkAt(sw, port)
 				return wired && terms.MayUse(id)
 			}
-			loose[s.Constraints] = len(Beyond(limits.Gone, terms.Limits.Gone)) > 0 || slices.ContainsFunc(limits.AllLinks(p.Base), func(id uint32) bool {
+			loose[s.Constraints] = !p.Base.KeepsLostNames() && len(Beyond(limits.Gone, terms.Limits.Gone)) > 0 || slices.ContainsFunc(limits.AllLinks(p.Base), func(id uint32) bool {
 				l := p.Base.Link(id)
 				return open(l.A, l.APort) || open(l.B, l.BPort)
 			})

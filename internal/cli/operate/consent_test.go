@@ -87,7 +87,6 @@ func TestApplyObjectsToEachKindOfHarmThatItsSignersDidNotSee(t *testing.T) {
 		"--service other,10.3.0.0/16,e1,w1,to_port=host":      "use the port and VLAN of shop/pay",
 		"--wire w1,host,e2,9,5":                               "stop shop/pay",
 		"--unwire fw,2 --remove-policy west,east":             "stop shop/pay",
-		"--unwire w2,3":                                       "loosen the constraints of shop/pay",
 		"--unwire w2,3 --wire w2,3,fw,3,5 --wire w2,4,e2,3,5": "loosen the constraints of shop/pay",
 	} {
 		t.Run(flags, func(t *testing.T) {

@@ -89,8 +89,11 @@ func (b *book) staged() []*fabric.Chain {
 	return b.others[:i]
 }
 
-// fits reports whether a chain's rules are as they would be made now, hops aside.
-func (b *book) fits(c *fabric.Chain) bool {
+// fits reports whether a chain's rules are as they would be made now, hops aside. No other chain is given a rule that it lacks.
+func (b *book) fits(c *fabric.Chain) bool { return b.suits(c) && !b.stale(c) }
+
+// suits is fits, whatever the seed of the chain's tags.
+func (b *book) suits(c *fabric.Chain) bool {
 	filters := 0
 	for i, r := range c.Rules {
 		if c.Stops[i].Filter {
@@ -107,7 +110,7 @@ func (b *book) fits(c *fabric.Chain) bool {
 func (b *book) chain(stops []segment.Stop, shape uint64) *fabric.Chain {
 	wanted := segment.Chain{From: b.service.claim().Circuit, Stops: stops, Terms: b.Digest, Shape: shape}
 	for _, c := range append([]*fabric.Chain{b.current}, b.staged()...) {
-		if c != nil {
+		if c != nil && !b.stale(c) {
 			if wanted.Serial = c.Serial; c.Is(b.service.ID, &wanted) {
 				return c
 			}
@@ -117,6 +120,7 @@ func (b *book) chain(stops []segment.Stop, shape uint64) *fabric.Chain {
 	if wanted.Serial = b.highest + 1; b.ingress != nil {
 		wanted.Serial = b.ingress.Retired + 1
 	}
+	wanted.Serial = max(wanted.Serial, b.FirstSerial())
 	return fabric.NewChain(b.service.ID, wanted)
 }
 

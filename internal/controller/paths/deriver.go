@@ -115,6 +115,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	}
 	w.protect()
 	w.sweep()
+	w.expire()
 	return w.decide()
 }
 

@@ -28,6 +28,7 @@
 // The first holds for a broken path too, which may heal before the ingress takes its step. Only a service with no chain gets all its rules at once.
 //
 // A chain of a former number, former constraints or a former last switch stands in for its successor while it is lawful.
+// So does one whose tags are of a former seed.
 //
 // Under constraints a chain's hops never change, so a packet never takes one leg of one path and the next of another. The two of a
 // diverse pair also reserve their ways before they use them. See [pair].

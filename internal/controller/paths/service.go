@@ -50,6 +50,8 @@ type verdict struct {
 	unfinished, retired bool
 	// misclassed says that its chain still takes the backups of a former class, or is policed at a former rate.
 	misclassed bool
+	// stale says that some switch takes its packets by a tag of a former seed.
+	stale bool
 	// costed says that its constraints bound its cost.
 	costed bool
 	// begun says that one of a pair has a next step that takes no search.
@@ -76,7 +78,9 @@ type agenda struct {
 	// broken has those that do not deliver, or must leave a link.
 	broken                             []need
 	moving, untidy, unsure, misclassed set[*service]
-	toJudge                            []*service
+	// stranded has the stale ones that do not deliver.
+	stranded set[*service]
+	toJudge  []*service
 	// shaken has those for which what follows from their passages is to be worked out again.
 	shaken marks[serviceID]
 }
@@ -181,6 +185,7 @@ func (x *index) judge(s *service) (j judgement) {
 	j.condemned, j.roles, j.barred, j.class = b.condemned, netfile.SetOf(b.Roles...), b.Breach != lawful.None, segment.Unprotected
 	j.unfinished, j.retired = len(b.staged()) > 0, b.ingress != nil && len(b.others) > len(b.staged())
 	j.begun = s.paired && (len(b.staged()) > 0 || b.current == nil && (b.ingress == nil || !b.entered.Parked()))
+	j.stale = len(b.staleEnds()) > 0
 	j.costed = b.Limits != nil && b.Limits.MaxCost > 0
 	j.unsure = b.entered != nil && !b.entered.Parked() && (j.costed || s.paired)
 	if x.limited && s.Bandwidth != 0 {
@@ -191,7 +196,7 @@ func (x *index) judge(s *service) (j judgement) {
 		return j
 	}
 	j.misclassed, j.astray = len(x.corrections(b)) > 0, x.strays(s, c)
-	j.whole, j.unfinished, j.crossings = true, j.unfinished || !b.fits(c), make([]fabric.Crossing, 0, 24)
+	j.whole, j.unfinished, j.crossings = true, j.unfinished || !b.suits(c), make([]fabric.Crossing, 0, 24)
 	for i, stop := range c.Stops {
 		ok := c.Rules[i] != nil
 		if ok && i < len(c.Stops)-1 {
@@ -202,7 +207,7 @@ func (x *index) judge(s *service) (j judgement) {
 		if stop.Filter && s.duplex != nil {
 			j.waypoints = append(j.waypoints, stop.Switch)
 		}
-		if c.Serial > 1 || c.Rules[i] != nil && c.Date()-c.Rules[i].Date > grace {
+		if c.Serial > segment.FirstSerial(c.Renewals()) || c.Rules[i] != nil && c.Date()-c.Rules[i].Date > grace {
 			j.rerouted = c.Date()
 		}
 		j.whole = j.whole && ok && (!stop.Filter || !x.stations[stop.Switch].unfiltering)
@@ -280,6 +285,7 @@ func (x *index) enlist(s *service) {
 	x.untidy.put(s, s.retired)
 	x.misclassed.put(s, s.misclassed)
 	x.unsure.put(s, s.unsure)
+	x.stranded.put(s, s.stale && !s.works)
 	x.enqueue(s)
 	if s.duplex != nil {
 		x.unled.put(s.duplex, true)

@@ -114,7 +114,7 @@ func (x *index) describe(s *service) *pb.ServiceInfo {
 		}
 	}
 	if gone := p.Limits(s.Constraints).Gone; len(gone) > 0 {
-		info.Why = strings.TrimPrefix(info.Why+"; it no longer avoids what has left the plan: "+strings.Join(gone, ", "), "; ")
+		info.Why = strings.TrimPrefix(info.Why+"; its constraints name what has left the plan: "+strings.Join(gone, ", "), "; ")
 	}
 	return info
 }

@@ -152,3 +152,21 @@ func TestTheSeedComesWithRules4AndIsInNoProofForASwitch(t *testing.T) {
 		seeds = append(seeds, seed)
 	}
 }
+
+func TestFinalizingAgainAfterARecoveryGivesNoLostNumber(t *testing.T) {
+	finalize := &pb.PlanEdit{Rules: uint32(evidence.Rules5)}
+	n := viewtest.Of(t, must.Get(bootstrap.New(viewtest.Ring(3, 1), bootstrap.Options{Seed: 1, Rules: evidence.Rules3}))).Boot()
+	backup := n.View
+	n.Commit(n.Change(&pb.PlanEdit{Wire: []*pb.PlanLink{{APort: "a", B: 1, BPort: "a", Floor: 5}}}))
+	n.Commit(n.Change(finalize))
+	lost := n.View.Adjacencies(0)
+	next := backup.Plan().NextRoster()
+	next.LastRecovery = next.Epoch
+	n.View = must.Get(backup.Recover(must.Get(next.MarshalVT())))
+	n.Commit(n.Change(finalize))
+	for _, w := range n.View.Adjacencies(0).Wires {
+		if w.Own <= lost.Last {
+			t.Errorf("%s has the number %d, which %v had", w.Port, w.Own, lost.Ports(w.Own))
+		}
+	}
+}

@@ -16,11 +16,13 @@ import (
 // Fabric is one version. It reads each switch and link when that is first needed, and so is for one goroutine,
 // until [Fabric.Load] has read them all. What grows with the network has no pointer, so the garbage collector never walks it.
 type Fabric struct {
-	view  *view.View
-	plan  *plan.Plan
-	seed  ident.Hash
-	nodes []node
-	links []link
+	view *view.View
+	plan *plan.Plan
+	// seed is the newest, and has had so many renewals.
+	seed     ident.Hash
+	renewals uint32
+	nodes    []node
+	links    []link
 	// hops has the adjacencies of the switches that have been read, and spans where each switch's are. They lie apart from the nodes,
 	// since following paths is most of the work, and that waits for memory.
 	hops  []hop
@@ -46,7 +48,7 @@ func New(v *view.View) *Fabric {
 	seed, _ := v.Seed()
 	p := v.Plan()
 	return &Fabric{
-		view: v, plan: p, seed: seed, nodes: make([]node, p.NumSwitches()), links: make([]link, p.NumLinks()), spans: make([]span, p.NumSwitches()),
+		view: v, plan: p, seed: seed, renewals: v.Renewals(), nodes: make([]node, p.NumSwitches()), links: make([]link, p.NumLinks()), spans: make([]span, p.NumSwitches()),
 		members: map[int][]uint32{}, faults: map[ident.Switch]map[segment.Condition]bool{}, backups: backups{at: map[Crossing]stretch{}},
 		policies: new(sync.Map), spurs: new(sync.Map),
 	}
@@ -61,6 +63,15 @@ func Cautious(v *view.View) *Fabric {
 
 // View returns the version.
 func (f *Fabric) View() *view.View { return f.view }
+
+// seedAfter returns the seed that so many renewals gave. A rule may name any number.
+func (f *Fabric) seedAfter(renewals uint32) ident.Hash {
+	if renewals >= f.renewals {
+		return f.seed
+	}
+	seed, _ := f.view.SeedAfter(renewals)
+	return seed
+}
 
 // name returns what tells a switch from any other that has had its number, as one may before a recovery. It is 0 if there is none.
 func (f *Fabric) name(sw ident.Switch) uint64 {

@@ -106,6 +106,9 @@ func (f *Fabric) judge(id uint32) LinkState {
 	return state
 }
 
+// Echoes reports whether a link is only reported down since the agent at one end is gone.
+func (f *Fabric) Echoes(id uint32) bool { return f.echoes(f.plan.Link(id)) }
+
 // echoes reports whether one end of a link says that the other forwards with no agent.
 func (f *Fabric) echoes(l plan.Link) bool {
 	vouches := func(sw ident.Switch, port string) bool { return f.Has(sw, segment.NoAgent, port) && !f.Absent(sw) }

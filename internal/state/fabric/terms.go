@@ -101,7 +101,8 @@ const forClass = 0xff
 
 // hash also binds who the chain's stops are, since a recovery can give a switch's number to another.
 func (id Identity) hash(number uint32, c *segment.Chain, last byte) uint64 {
-	s, b := id.service, append(make([]byte, 0, 256), id.of.seed[:]...)
+	seed := id.of.seedAfter(c.Renewals())
+	s, b := id.service, append(make([]byte, 0, 256), seed[:]...)
 	var to ident.Switch
 	if s.Out.Port != "" {
 		to = s.To
@@ -115,6 +116,9 @@ func (id Identity) hash(number uint32, c *segment.Chain, last byte) uint64 {
 	}
 	return first64(sha256.Sum256(append(b, last)))
 }
+
+// FirstSerial returns the least of a chain whose tags are from the newest seed. An earlier chain only carries until it is replaced.
+func (id Identity) FirstSerial() uint64 { return segment.FirstSerial(id.of.renewals) }
 
 // Leg returns the one that starts at a stop of a chain, under the service's present or former number.
 func (id Identity) Leg(number uint32, c *segment.Chain, stop int) segment.Leg {
@@ -150,7 +154,8 @@ func (t *Terms) class(number uint32, c *segment.Chain) segment.Class {
 	}
 	hash := t.hash(number, c, forClass)
 	if t.Limits.MaxCost == 0 && t.Service.DiverseFrom() == "" {
-		hash = first64(sha256.Sum256(append(t.fabric.seed[:len(t.fabric.seed):len(t.fabric.seed)], t.Service.Constraints...)))
+		seed := t.fabric.seedAfter(0) // A class is no secret, and its backups outlast a renewal.
+		hash = first64(sha256.Sum256(append(seed[:], t.Service.Constraints...)))
 	}
 	// The high bits name the owner, or one could search for constraints that have another's class. The first few leave more bits to the hash.
 	const few, fewBits, manyBits = 16, 27, 19

@@ -121,7 +121,7 @@ type Limits struct {
 	ducts []string
 }
 
-// Limits looks up what some constraints name. A link or duct that has since gone needs no avoiding.
+// Limits looks up what some constraints name. A link or duct that has since gone stands for the links that are now in its place.
 func (p *Plan) Limits(constraints Constraints) Limits {
 	c := constraints.Wire()
 	l := Limits{MaxCost: c.GetMaxCost(), ducts: c.GetAvoidDucts()}
@@ -133,14 +133,15 @@ func (p *Plan) Limits(constraints Constraints) Limits {
 		if link, wired := p.linkNamed(end); wired {
 			l.links = append(l.links, link)
 		} else {
-			l.Gone = append(l.Gone, end)
+			l.Gone, l.links = append(l.Gone, end), append(l.links, p.linksOnceNamed(linkName.of(end))...)
 		}
 	}
 	for _, duct := range l.ducts {
 		if len(p.LinksIn(duct)) == 0 {
-			l.Gone = append(l.Gone, duct)
+			l.Gone, l.links = append(l.Gone, duct), append(l.links, p.linksOnceNamed(ductName.of(duct))...)
 		}
 	}
+	slices.Sort(l.links)
 	return l
 }
 
@@ -156,7 +157,8 @@ func (l *Limits) AllLinks(p *Plan) []uint32 {
 // Allow reports whether a route is within the limits.
 func (l *Limits) Allow(p *Plan, r route.Route) bool {
 	avoided := func(link uint32) bool {
-		return slices.Contains(l.links, link) || slices.ContainsFunc(l.ducts, func(duct string) bool {
+		_, named := slices.BinarySearch(l.links, link)
+		return named || slices.ContainsFunc(l.ducts, func(duct string) bool {
 			_, in := slices.BinarySearch(p.LinksIn(duct), link)
 			return in
 		})

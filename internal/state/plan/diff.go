@@ -62,6 +62,7 @@ func Diff(old, next *Plan) iter.Seq2[[]byte, []byte] {
 		}
 		diffSorted(old.ducts, next.ducts, compareDucted, ducted.record, put, ducted.key)
 		diffSorted(old.limited, next.limited, compareLimited, limited.record, put, limited.key)
+		diffSorted(old.lost, next.lost, compareLost, lostName.record, put, lostName.key)
 	}
 }
 

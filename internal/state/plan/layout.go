@@ -82,6 +82,10 @@ func (p *Plan) Content() ident.Hash {
 		put(capacityTag, l.key())
 		put(capacityTag, l.record())
 	}
+	for _, n := range p.lost {
+		put(lostTag, n.key())
+		put(lostTag, n.record())
+	}
 	return ident.Hash(h.Sum(nil))
 }
 

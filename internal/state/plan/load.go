@@ -150,6 +150,8 @@ func (l *loader) load(key, value []byte) error {
 		return l.loadDucts(key, value)
 	case capacityTag:
 		return l.loadCapacity(key, value)
+	case lostTag:
+		return l.loadLost(key, value)
 	default:
 		return errors.New("this release does not know its kind")
 	}

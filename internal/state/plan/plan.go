@@ -56,8 +56,9 @@ type parts struct {
 	controllers []Controller // Member m is at m-1.
 	switches    *switchTable
 	wiring      *wiring
-	ducts       []ducted  // They change only with the wiring.
-	limited     []limited // So do these.
+	ducts       []ducted   // They change only with the wiring.
+	limited     []limited  // So do these.
+	lost        []lostName // And these.
 	policies    []Policy
 	services    []Service
 	claims      *claimIndex // It changes only with the services.

@@ -25,6 +25,7 @@ const (
 	wiringTag    = 'w' // number: for each port in order, its name, the peer, its port, the floor
 	ductsTag     = 'x' // number and port of a link's lower end: its ducts
 	capacityTag  = 'y' // the same: its capacity, in 8 bytes
+	lostTag      = 'z' // a lost name, 0, two numbers: the ports that it does not stand for
 )
 
 // wireOverhead is the bytes of one port in a wiring record, besides the two names.

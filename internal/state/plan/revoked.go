@@ -133,3 +133,22 @@ func (p *Plan) Whose(key [keys.PublicSize]byte) string {
 	_, bare, _ := strings.Cut(Access{Key: key}.KeyText(), ":") // The plan may never have known its role.
 	return "the key " + bare
 }
+
+// KeysEnded counts the keys of readers, applications, switches, controllers and operators that have been removed, revoked or replaced.
+func (p *Plan) KeysEnded() (n uint64) {
+	count := func(generation uint32, revoked bool) {
+		if n += uint64(generation - 1); revoked {
+			n++
+		}
+	}
+	for _, s := range p.switches.list {
+		count(s.Generation, s.Revoked)
+	}
+	for _, g := range p.grants {
+		count(g.Generation, g.Revoked)
+	}
+	for _, a := range p.access {
+		count(1, a.Role == noAccess)
+	}
+	return n + uint64(len(p.controllers)-len(p.Roster().Members))
+}

@@ -110,6 +110,7 @@ func (p *Plan) editWiring(edit *pb.PlanEdit) error {
 	if len(edit.Unwire)+len(edit.Wire) == 0 {
 		return nil
 	}
+	old := &Plan{parts: p.parts}
 	if err := cmp.Or(p.editDucts(edit), p.editCapacities(edit)); err != nil {
 		return err
 	}
@@ -131,7 +132,9 @@ func (p *Plan) editWiring(edit *pb.PlanEdit) error {
 		b.add(Wire{l.APort, ident.Switch(l.B), l.BPort, l.Floor}.Link(ident.Switch(l.A)))
 	}
 	var err error
-	p.wiring, err = b.build(p.switches.list)
+	if p.wiring, err = b.build(p.switches.list); err == nil {
+		p.keepLostNames(old, edit)
+	}
 	return err
 }
 

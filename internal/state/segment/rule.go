@@ -110,11 +110,19 @@ type Chain struct {
 	// From is the circuit at the first stop.
 	From  Circuit
 	Stops []Stop
-	// Serial rises from one chain of a service to the next.
+	// Serial rises from one chain of a service to the next. Its high half counts the renewals of the seed of its tags.
 	Serial uint64
 	// Terms is a digest of the service's constraints, and Shape one of the hops, which under constraints never change. Both are 0 if it has none.
 	Terms, Shape uint64
 }
+
+const renewalShift = 32
+
+// FirstSerial returns the least of a chain that is made after so many renewals of the seed.
+func FirstSerial(renewals uint32) uint64 { return uint64(renewals)<<renewalShift + 1 }
+
+// Renewals returns how many the seed of the chain's tags has had.
+func (c *Chain) Renewals() uint32 { return uint32(c.Serial >> renewalShift) }
 
 // MaxStops bounds those of a chain.
 const MaxStops = 1<<IndexBits + 1

@@ -6,6 +6,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/adjacency"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // Adjacencies returns a switch's planned links, with their numbers. They are in the order of Plan.LinksOf.
@@ -16,19 +17,11 @@ func (s *state) adjacenciesUnder(p *plan.Plan, sw ident.Switch) adjacency.Table 
 	return must(adjacency.Decode(adjacency.WiresOf(p, sw), record))
 }
 
-// Seed returns the secret from which legs get their tags. A view has one from rules 4 on, and it never changes.
-func (s *state) Seed() (seed ident.Hash, ok bool) {
-	record, ok := s.tree.Get(fact.SeedKey())
-	copy(seed[:], record)
-	return seed, ok
-}
-
-// keepSegments follows a change, with that body, of an old plan. The one that brings rules 4 gives the seed, and later ones keep the adjacencies' numbers.
-func (ed *Editor) keepSegments(old *plan.Plan, body []byte) {
+// keepNumbers follows a change of an old plan. From rules 4 on, it gives no number to a second link.
+func (ed *Editor) keepNumbers(old *plan.Plan) {
 	if old.Rules() < evidence.Rules4 {
-		if ed.plan.Rules() >= evidence.Rules4 {
-			ed.batch.Put(fact.SeedKey(), fact.SeedRecord(plan.SeedOf(body)))
-			ed.changed()
+		if ed.plan.Rules() >= evidence.Rules5 && ed.plan.Roster().LastRecovery > 0 {
+			ed.renumber()
 		}
 		return
 	}
@@ -48,6 +41,20 @@ func (ed *Editor) keepSegments(old *plan.Plan, body []byte) {
 				ed.batch.Delete(fact.AdjacenciesKey(sw))
 			}
 			ed.changed()
+		}
+	}
+}
+
+// renumber gives new numbers to the switches that may have had some in versions that a recovery has lost. Old headers still hold those.
+// Before rules 4, the view has one empty flow for all the entries of such a switch, once that is back.
+func (ed *Editor) renumber() {
+	for sw := range ident.Switch(ed.plan.NumSwitches()) {
+		if ed.Restored(sw) || ed.tree.Has(fact.AppendFlowKey(nil, sw, &pb.Flow{Table: evidence.MaxTable})) {
+			spent := adjacency.Table{Last: max(1, ed.Adjacencies(sw).Last)}
+			if record := spent.RewireAfter(ed.plan.Roster().LastRecovery, adjacency.WiresOf(ed.plan, sw)).Record(); record != nil {
+				ed.batch.Put(fact.AdjacenciesKey(sw), record)
+				ed.changed()
+			}
 		}
 	}
 }

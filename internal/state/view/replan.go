@@ -43,7 +43,8 @@ func (ed *Editor) applyChange(body []byte) error {
 	}
 	old := ed.plan
 	ed.replan(next)
-	ed.keepSegments(old, body)
+	ed.keepNumbers(old)
+	ed.keepSeed(old, body)
 	return nil
 }
 

@@ -64,7 +64,7 @@ func Genesis(p *plan.Plan) *View {
 	b.Put(fact.RulesKey(), []byte{byte(evidence.Rules1)})
 	mount(b, ahead(p.Records()))
 	if p.Rules() >= evidence.Rules4 {
-		b.Put(fact.SeedKey(), fact.SeedRecord(p.FoundingSeed()))
+		b.Put(fact.SeedKey(), fact.SeedRecord(p.FoundingSeed(), 0))
 	}
 	v := &View{state: state{tree: b.Commit(), rules: evidence.Rules1, plan: p, time: p.Founded()}}
 	v.links.Store(&links{costs: costs.New(p.NumLinks())})

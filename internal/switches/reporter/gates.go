@@ -121,6 +121,9 @@ func (gs *gates) replan(p *port) bool {
 		return true
 	}
 	gs.shut(p)
+	if w.withheld && allowed { // The number that the driver has for the port would lead to another neighbour.
+		return false
+	}
 	if p.gate = (gate{}); allowed {
 		p.gate.far = far
 	}

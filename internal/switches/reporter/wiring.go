@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
@@ -25,6 +26,10 @@ type wiringWatch struct {
 	at    stamp
 	// numbers is the adjacency.Table.Record of that version, if the switch needs it.
 	numbers []byte
+	// withheld says that the driver has not been given those. Before rules 4 they shift with the wiring, and a recovery can go back to then
+	// while the switches still forward by the lost versions' numbers. final is the first version known to be under rules 4 or later.
+	withheld bool
+	final    stamp
 	// neighbours has the far ends of the wires, if the wiring is watched. unproved counts those yet to be proved.
 	neighbours map[ident.Switch]neighbour
 	unproved   int
@@ -54,7 +59,7 @@ func (m *Machine) tickWiring() time.Time {
 		m.links.reviewGates()
 	}
 	w.review = w.review && m.config.Fences
-	lacksWires := w.wires == nil && m.wiring.watched()
+	lacksWires := w.wires == nil && m.wiring.watched() || w.withheld
 	if !m.stream.booted || !lacksWires && w.unproved == 0 {
 		return time.Time{}
 	}
@@ -62,26 +67,44 @@ func (m *Machine) tickWiring() time.Time {
 	if w.askAt = latest(w.askAt, m.stream.bootedAt.Add(RetryAfter)); m.now.Before(w.askAt) {
 		return w.askAt
 	}
-	w.askAt = m.now.Add(wiringAgain)
-	query := &pb.RecordQuery{MinVersion: m.stream.newest.version, Neighbours: !lacksWires}
+	if w.askAt = m.now.Add(wiringAgain); w.withheld && w.unproved == 0 && m.rules.proved != 0 {
+		w.askAt = m.now.Add(askRulesEvery)
+	}
+	query := &pb.RecordQuery{MinVersion: m.stream.newest.version, Neighbours: !lacksWires || w.withheld && w.unproved > 0}
 	if lacksWires {
-		query.Scope = &pb.RecordScope{Floors: true, Adjacencies: m.config.Numbers}
+		query.Scope = &pb.RecordScope{Floors: true, Adjacencies: m.config.Numbers, Standings: w.withheld}
 	}
 	m.uplink.askAll(query)
 	return w.askAt
 }
 
-func (w *wiringWatch) wants(at stamp) bool { return w.wires == nil || w.at.before(at) }
+func (w *wiringWatch) wants(at stamp) bool {
+	return w.wires == nil || w.at.before(at) || w.withheld && w.at == at
+}
+
+// areFinal reports whether a version's numbers are sure to mean what they always have.
+func (w *wiringWatch) areFinal(at stamp) bool {
+	recovery := w.lineage.Roster().LastRecovery
+	return recovery == 0 || w.final.epoch >= recovery && !at.before(w.final)
+}
 
 // seen takes the wires and the neighbours' standings from a record, and reports whether the wires are new.
 func (w *wiringWatch) seen(at stamp, facts *receipt.Facts) bool {
 	current := facts.Stream.Boot > 0 && facts.Stream.Nonce == w.stream.nonce
 	whole := facts.Wires != nil && (facts.Adjacencies != nil || !w.config.Numbers)
+	if facts.Rules >= evidence.Rules4 && !w.areFinal(at) {
+		w.final = at
+	}
 	rewired := whole && w.wants(at) && (current || w.wires != nil)
 	if rewired {
-		w.wires, w.at, w.askAt, w.review = facts.Wires, at, w.now.Add(wiringAgain), true
+		w.wires, w.at, w.review, w.withheld = facts.Wires, at, true, w.config.Numbers && !w.areFinal(at)
 		if w.config.Numbers {
-			w.numbers, w.out.Adjacencies = facts.Adjacencies.Record(), facts.Adjacencies
+			w.numbers = facts.Adjacencies.Record()
+		}
+		if !w.withheld {
+			w.askAt, w.out.Adjacencies = w.now.Add(wiringAgain), facts.Adjacencies
+		} else if facts.Rules == 0 { // The answer will show them.
+			w.askAt = w.now
 		}
 	}
 	if !w.watched() {

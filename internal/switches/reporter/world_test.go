@@ -99,6 +99,10 @@ func newWorld(t testing.TB, switches int, seed uint64) *world {
 }
 
 func newWorldOf(t testing.TB, controllers, switches int, seed uint64) *world {
+	return newWorldWith(t, bootstrap.Options{N: controllers, Seed: 1}, switches, seed)
+}
+
+func newWorldWith(t testing.TB, options bootstrap.Options, switches int, seed uint64) *world {
 	network := new(netfile.Network)
 	for i := range switches {
 		network.Switches = append(network.Switches, netfile.Switch{Name: fmt.Sprint("s", i), Region: "r", Role: netfile.Core})
@@ -106,7 +110,7 @@ func newWorldOf(t testing.TB, controllers, switches int, seed uint64) *world {
 			network.Links = append(network.Links, netfile.Link{A: fmt.Sprint("s", i-1), APort: "east", B: fmt.Sprint("s", i), BPort: "west", Cost: floor})
 		}
 	}
-	cluster, err := bootstrap.New(network, bootstrap.Options{N: controllers, Seed: 1})
+	cluster, err := bootstrap.New(network, options)
 	if err != nil {
 		t.Fatal(err)
 	}
