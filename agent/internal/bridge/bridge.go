@@ -131,9 +131,13 @@ func Run(ctx context.Context, c Config) error {
 	}
 	var own bool
 	var refusal error
+	var serial uint64
 	inspecting, inspected := context.WithCancel(ctx)
 	defer inspected()
 	c.persist(inspecting, "the switch", func(ctx context.Context) (err error) {
+		if serial, err = c.Switch.StateSerial(ctx); err != nil {
+			return err
+		}
 		if own, err = c.inspect(ctx); err == nil || isUnfit(err) {
 			refusal = err
 			inspected()
@@ -144,7 +148,7 @@ func Run(ctx context.Context, c Config) error {
 		return refusal
 	}
 	if own {
-		w, a, err := assemble(c)
+		w, a, err := assemble(c, serial)
 		if err != nil {
 			return err
 		}
@@ -185,9 +189,9 @@ func (c *Config) newAgent(d agent.Driver, i agent.Installer) (*agent.Agent, erro
 	return agent.New(config)
 }
 
-// assemble needs a complete Config.
-func assemble(c Config) (*worker, *agent.Agent, error) {
-	file, kept, err := openState(c.State, c.Log)
+// assemble needs a complete Config, and the serial of the state that the database has.
+func assemble(c Config, serial uint64) (*worker, *agent.Agent, error) {
+	file, kept, err := openState(c.State, serial, c.Log)
 	if err != nil {
 		return nil, nil, err
 	}

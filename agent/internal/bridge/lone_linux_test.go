@@ -291,5 +291,6 @@ func completed(c Config) (*worker, *agent.Agent, error) {
 	if err := c.complete(); err != nil {
 		return nil, nil, err
 	}
-	return assemble(c)
+	serial, _ := c.Switch.StateSerial(context.Background()) // Some tests start with no database.
+	return assemble(c, serial)
 }

@@ -187,7 +187,7 @@ type sight struct {
 	cutInAlarm bool
 }
 
-// unreadable reports whether a port's device is in another namespace, such as a container's. Open vSwitch shows it as down, and still forwards by it.
+// unreadable reports whether a port's device has left the switch's namespace, as for a container's, or is deleted. Open vSwitch shows it as down.
 func unreadable(p openflow.Port) bool { return p.Address == [6]byte{} && !p.NoForward && !p.NoReceive }
 
 func (ps *ports) look() sight {
@@ -202,7 +202,7 @@ func (ps *ports) look() sight {
 		if p.Number == 0 {
 			continue
 		}
-		if s.present[name] = p.Live || p.link == nil && unreadable(p.Port); p.link != nil {
+		if s.present[name] = p.Live || p.link == nil && ps.layout.Ports[name].Roams && unreadable(p.Port); p.link != nil {
 			s.links[name] = p.link.Stance()
 		}
 	}

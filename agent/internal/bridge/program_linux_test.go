@@ -93,7 +93,7 @@ func randomItem(rng *rand.Rand) segment.Item {
 func TestChangesInPartsGiveWhatAWholeCompilationDoesAndOutliveTheAgent(t *testing.T) {
 	rng, path := rand.New(rand.NewPCG(1, 1)), filepath.Join(t.TempDir(), "state")
 	log := slog.New(slog.DiscardHandler)
-	file, _, err := openState(path, log)
+	file, _, err := openState(path, 0, log)
 	must.Pass(t, err)
 	defer func() { file.close() }()
 	p, decided, held, ports := newProgram(pipeline.Tickets{}), segment.Decided{}, table{}, somePorts(true, true, 0)
@@ -133,7 +133,7 @@ func TestChangesInPartsGiveWhatAWholeCompilationDoesAndOutliveTheAgent(t *testin
 		if step%20 == 19 {
 			var kept state
 			file.close()
-			file, kept, err = openState(path, log)
+			file, kept, err = openState(path, 0, log)
 			must.Pass(t, err)
 			p = newProgram(*kept.Tickets)
 			must.Get(p.update(kept.Update, ports))
@@ -195,9 +195,9 @@ func BenchmarkChangeAmong5000Rules(b *testing.B) {
 
 func TestAStateFileGivesOnlyWholeChangesOfThisBoot(t *testing.T) {
 	path, log := filepath.Join(t.TempDir(), "state"), slog.New(slog.DiscardHandler)
-	file, _, err := openState(path, log)
+	file, _, err := openState(path, 0, log)
 	must.Pass(t, err)
-	if _, _, err := openState(path, log); err == nil {
+	if _, _, err := openState(path, 0, log); err == nil {
 		t.Error("two agents share the file")
 	}
 	first := func() state { return state{Update: setting(ingress(1, "red", prefixOf(1), 1))} }
@@ -210,7 +210,7 @@ func TestAStateFileGivesOnlyWholeChangesOfThisBoot(t *testing.T) {
 	file.close()
 	want := func(entries int) {
 		t.Helper()
-		file, kept, err := openState(path, log)
+		file, kept, err := openState(path, 0, log)
 		must.Pass(t, err)
 		if file.close(); len(kept.Update.Set) != entries {
 			t.Fatalf("it has %d entries, and not %d", len(kept.Update.Set), entries)

@@ -55,6 +55,10 @@ func (w *worker) runSession(ctx context.Context) error {
 	group.Go(func() error { w.ports.standInForBFD(running); return nil })
 	group.Go(func() error { w.persist(running, "the holds", w.keepHolds); return nil })
 	group.Go(func() error { w.keepShield(running); return nil })
+	group.Go(func() error {
+		w.persist(running, "the database", func(ctx context.Context) error { return w.file.keepSerial(ctx, w.Switch) })
+		return nil
+	})
 	if err := group.Wait(); err != nil || ctx.Err() == nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package bridge
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -11,22 +12,30 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"time"
 
 	"github.com/gofrs/flock"
 
+	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 )
 
 // state is what an agent leaves for its next run, or a change of that. The file is a gob stream: the kernel's name for the boot, a
 // whole state, and then changes. Each is written before the flows that follow from it. Nothing is synced, so a file of another boot
-// may be any of its past selves, and is not used: a switch that has been off waits for the controllers.
+// may be any of its past selves, and is not used: a switch that has been off waits for the controllers. Nor is one that is behind the
+// serial in the database, such as a copy, or the file at a former path.
 type state struct {
 	Update update
 	// Tickets is nil if they are as before.
 	Tickets *pipeline.Tickets
 	// Neighbours has, by port, whom each link's gate last opened for. Only a whole state has them.
 	Neighbours map[string]string
+	// Serial counts the runs in its high half, and this run's writes in the other. It is 0 in a file of the last release.
+	Serial uint64
 }
 
 func newState() state { return state{Update: newUpdate(), Tickets: new(pipeline.Tickets)} }
@@ -43,6 +52,9 @@ type stateFile struct {
 	file    *os.File
 	encoder *gob.Encoder
 	limit   int64
+	// serial is that of the last write, and written wakes whoever tells the database.
+	serial  atomic.Uint64
+	written chan struct{}
 }
 
 func makeStateFolder(path string) error {
@@ -54,17 +66,22 @@ func makeStateFolder(path string) error {
 	return nil
 }
 
-func openState(path string, log *slog.Logger) (*stateFile, state, error) {
+// openState is given the serial that the database has.
+func openState(path string, serial uint64, log *slog.Logger) (*stateFile, state, error) {
 	kept := newState()
 	boot, err := os.ReadFile(bootPath)
 	if err = cmp.Or(err, makeStateFolder(path)); err != nil {
 		return nil, kept, err
 	}
-	f := &stateFile{path: path, boot: string(boot), log: log, lock: flock.New(path + ".lock")}
+	f := &stateFile{path: path, boot: string(boot), log: log, lock: flock.New(path + ".lock"), written: make(chan struct{}, 1)}
 	if locked, err := f.lock.TryLock(); !locked {
 		return nil, kept, cmp.Or(err, fmt.Errorf("another agent is using %s", path))
 	}
-	if err := f.read(&kept); err != nil {
+	if err = f.read(&kept); err == nil && kept.Serial != 0 && kept.Serial < serial {
+		err = errors.New("the file is older than the rules that the bridge last had")
+	}
+	const run = 1 << 32
+	if f.serial.Store((max(kept.Serial, serial)/run + 1) * run); err != nil {
 		log.Error("the switch carries no service until the controllers have sent its rules again", "file", path, "error", err)
 		kept = newState()
 	}
@@ -104,21 +121,41 @@ func (f *stateFile) read(kept *state) error {
 		if next.Neighbours != nil {
 			kept.Neighbours = next.Neighbours
 		}
-		kept.Tickets = cmp.Or(next.Tickets, kept.Tickets)
+		kept.Tickets, kept.Serial = cmp.Or(next.Tickets, kept.Tickets), next.Serial
 	}
 }
 
 // write adds a change, or writes the whole state anew. If it cannot, it deletes the file: a next run must not go back to old rules.
 func (f *stateFile) write(change state, anew bool, whole func() state) {
 	var err error
-	if !anew && f.file != nil && f.size() < f.limit {
+	if serial := f.serial.Load() + 1; !anew && f.file != nil && f.size() < f.limit {
+		change.Serial = serial
 		err = f.encoder.Encode(change)
 	} else {
-		err = f.rewrite(whole())
+		change = whole()
+		change.Serial = serial
+		err = f.rewrite(change)
 	}
+	f.serial.Store(change.Serial)
+	wake.Signal(f.written)
 	if err != nil {
 		f.closeFile()
 		f.log.Error("a restart of the agent would now stop the services until the controllers send their rules again", "file", f.path, "error", errors.Join(err, os.Remove(f.path)))
+	}
+}
+
+// keepSerial has the database follow the file, until ctx ends or the database goes. Each write adds to its log, so they are spaced.
+func (f *stateFile) keepSerial(ctx context.Context, sw layout.Switch) error {
+	const spacing = 500 * time.Millisecond
+	for {
+		if err := sw.KeepStateSerial(ctx, f.serial.Load()); err != nil || !elapsed.Pause(ctx, spacing) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-f.written:
+		}
 	}
 }
 

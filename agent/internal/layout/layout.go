@@ -124,6 +124,8 @@ type Port struct {
 	Number, TwinNumber openflow.PortNumber
 	// Resets counts the changes of its carrier. Unsized says that it has no MTU, as a tunnel has none.
 	MTU, Resets int
+	// Roams says that Open vSwitch has made the device, and so forwards by it in any namespace.
+	Roams bool
 	Unsized     bool
 }
 

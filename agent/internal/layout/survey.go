@@ -107,6 +107,7 @@ func (s *survey) layout() Layout {
 	for name, a := range s.record.Ports {
 		p := Port{Use: a.Use}
 		if i, ok := s.sealed(name); ok && !a.Leaving && i.Ofport == ovsdb.Optional(a.Number) {
+			p.Roams = i.Type == "internal" || i.Type == "tap"
 			if p.Number, p.MTU, p.Resets, p.Unsized = a.Number, int(i.MTU), int(i.LinkResets), i.MTU == 0; joined[a.TwinNumber] {
 				p.TwinNumber = a.TwinNumber
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/paths"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -133,6 +134,25 @@ func TestAPathLeavesAFirewallThatLosesItsPackets(t *testing.T) {
 	w.device("f1").faults[fault] = false
 	w.settle()
 	w.expect("a f1 z")
+}
+
+func TestAPathIsFilteredElsewhereThoughItMustCrossTheFirewallThatFails(t *testing.T) {
+	for _, c := range []struct{ links, from, way string }{
+		{"a-f1 f1-f2 f2-z", "a", "a f1 f2 z"}, {"a-f1 f1-f2 f2-z", "f1", "f1 f2 z"}, {"a-f1 f1-z f1-b b-f2", "a", "a f1 b f2 b f1 z"},
+	} {
+		w := laid(t, c.links, "firewall")
+		w.edit(&pb.PlanEdit{Services: []*pb.PlanService{w.service("pay", "10.0.0.0/8", c.from, "z", nil)}})
+		w.settle()
+		for _, filter := range []string{"f2", "f1"} {
+			w.device("f1").faults[segment.Condition{Kind: segment.FilterLost}] = filter == "f2"
+			if !w.settle() {
+				t.Errorf("%+v: it never settles", c)
+			}
+			if trip := w.plane().send(probeOf(*w.pay())); !slices.Equal(trip.filtered, []ident.Switch{w.id(filter)}) || filter == "f2" && w.way(*w.pay()) != c.way {
+				t.Errorf("%+v: it goes by %v, and is filtered at %v, not at %s", c, trip.switches, trip.filtered, filter)
+			}
+		}
+	}
 }
 
 func TestAPathLeavesAFirewallThatInstallsNothing(t *testing.T) {

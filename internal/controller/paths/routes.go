@@ -19,11 +19,16 @@ import (
 const maxRivals = 4
 
 // routers are a round's, made when they are first needed. steady gives nil if no link is shaky.
-type routers struct{ open, steady func() *route.Router }
+type routers struct {
+	open, steady func() *route.Router
+	// rivals has what nearestRivals has given, by switch.
+	rivals *sync.Map
+}
 
 func (d *Deriver) routers(router *route.Router) routers {
 	x := d.index
 	return routers{
+		rivals: new(sync.Map),
 		open: sync.OnceValue(func() *route.Router { return d.open.Follow(router, slices.Collect(maps.Keys(x.closed))) }),
 		steady: sync.OnceValue(func() *route.Router {
 			if len(x.shunned) == len(x.closed) {
@@ -74,22 +79,78 @@ func meets(few, many []uint32) bool {
 	return slices.ContainsFunc(many, func(id uint32) bool { return slices.Contains(few, id) })
 }
 
-// route returns the one that a service should take within a ban. Where it can, that does without the waypoints that would not serve it.
+// route returns the one that a service should take within a ban. Where it can, that does without the waypoints that would not serve it:
+// it keeps off those switches, or else only crosses them.
 func (w *work) route(b *book, ban diverse.Ban) (route.Route, bool) {
 	if slices.Contains(ban.Switches, uint32(b.service.From)) {
 		return route.Route{}, false
 	}
 	first, ok := w.following(b, ban)
-	for r, found, tries := first, ok, 0; found && tries < maxRivals; tries++ {
+	for r, found, tries, rest := first, ok, 0, ban; found && tries < maxRivals; tries++ {
 		waypoints := r.Waypoints()
-		i := slices.IndexFunc(waypoints, func(i int) bool { return w.fails(b, ident.Switch(r.Switches[i])) })
+		i := slices.IndexFunc(waypoints, func(i int) bool { return w.failsToFilter(b, ident.Switch(r.Switches[i])) })
 		if i < 0 {
 			return r, true
 		}
-		ban.Switches = append(slices.Clip(ban.Switches), r.Switches[waypoints[i]])
-		r, found = w.following(b, ban)
+		if sw := ident.Switch(r.Switches[waypoints[i]]); sw == b.service.From || sw == b.service.To {
+			break
+		}
+		rest.Switches = append(slices.Clip(rest.Switches), r.Switches[waypoints[i]])
+		r, found = w.following(b, rest)
+	}
+	if ok {
+		first = w.refiltered(b, first, ban)
 	}
 	return first, ok
+}
+
+// refiltered returns a route with the best of its nearest rivals for each waypoint that fails, or the same route if one has none.
+func (w *work) refiltered(b *book, first route.Route, ban diverse.Ban) route.Route {
+	r := first
+	for i, sw := range lawful.WaypointsOf(first) {
+		if !w.failsToFilter(b, sw) {
+			continue
+		}
+		waypoints, replaced := lawful.WaypointsOf(r), false
+		for _, waypoints[i] = range w.nearestRivals(sw) {
+			if w.failsToFilter(b, waypoints[i]) {
+				continue
+			}
+			if other, ok := w.find(b.Terms, through(b.service.From, waypoints, b.service.To), ban); ok && (!replaced || other.Cost < r.Cost) {
+				r, replaced = other, true
+			}
+		}
+		if !replaced {
+			return first
+		}
+	}
+	return r
+}
+
+// nearestRivals returns the few switches with a waypoint's role and a sound filter that are the fewest hops from it.
+func (w *work) nearestRivals(sw ident.Switch) (rivals []ident.Switch) {
+	if known, has := w.rivals.Load(sw); has {
+		return known.([]ident.Switch)
+	}
+	queue, seen := []ident.Switch{sw}, make([]bool, len(w.stations))
+	for seen[sw] = true; len(queue) > 0 && len(rivals) < 2*maxRivals; queue = queue[1:] {
+		at := queue[0]
+		if at != sw && w.role[at] == w.role[sw] && !w.stations[at].unfiltering && !w.Absent(at) {
+			rivals = append(rivals, at)
+		}
+		for _, id := range w.plan.LinksOf(at) {
+			if peer := w.across(id, at); w.going[id] != never && !seen[peer] {
+				queue, seen[peer] = append(queue, peer), true
+			}
+		}
+	}
+	w.rivals.Store(sw, rivals)
+	return rivals
+}
+
+// failsToFilter is fails for a waypoint, which may be one of the service's ends.
+func (w *work) failsToFilter(b *book, sw ident.Switch) bool {
+	return w.stations[sw].unfiltering || w.fails(b, sw)
 }
 
 // fails reports whether a switch between a service's ends loses what it is to filter, or has had its time to install a rule and has not.
