@@ -137,7 +137,7 @@ func (o *others) playChange(b *block, raw []byte) error {
 		}
 	}
 	defer o.model.plannedRights(edit.Services)()
-	if err := p.editSegments(&edit, raw); err != nil {
+	if err := p.editSegments(&edit, raw, o.model.mayHaveMoved); err != nil {
 		return err
 	}
 	o.model.displace(edit.Services)

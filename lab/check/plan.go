@@ -70,6 +70,8 @@ type plan struct {
 	facts  *planFacts
 
 	segments segmentFacts
+	// lost has the ports that each record of a lost name spares.
+	lost map[lostName]string
 
 	applications map[string]*application
 	// starting holds the services of all owners by their first switch, and firstSwitch that of each of the operators'.
@@ -107,7 +109,7 @@ func (c *checker) found(dir string) error {
 	}
 	var envelope pb.SignedPlan
 	_ = envelope.UnmarshalVT(raw) // It has been opened.
-	if err := p.editSegments(genesis.Edit, envelope.Body); err != nil {
+	if err := p.editSegments(genesis.Edit, envelope.Body, nil); err != nil {
 		return err
 	}
 	c.cluster, c.founded, c.model, c.rosters[p.roster.Epoch] = digest, genesis.Founded, newModel(p), p.roster
@@ -202,6 +204,9 @@ func (p *plan) rewire(unwire []*pb.PlanPort, wire []*pb.PlanLink) (err error) {
 	gone := map[port]bool{}
 	for _, end := range unwire {
 		gone[port{end.Switch, end.Port}] = true
+	}
+	if p.facts.head.Rules >= renewingRules {
+		defer p.keepLostNames(slices.Clone(p.links), gone)
 	}
 	p.links = slices.DeleteFunc(p.links, func(l plannedLink) bool { return gone[l.ends[0]] || gone[l.ends[1]] })
 	for _, l := range wire {

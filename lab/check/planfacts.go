@@ -130,6 +130,9 @@ func (p *plan) entries() (entries []entry) {
 		add("n"+name, fourBytes(sw))
 		add("e"+string(fourBytes(sw)), encoded(p.facts.enrolled[name]))
 	}
+	for n, beside := range p.lost {
+		add("z"+n.name+"\x00"+string(fourBytes(n.a))+string(fourBytes(n.b)), []byte(beside+"\x00"))
+	}
 	type wire struct {
 		port  string
 		far   port

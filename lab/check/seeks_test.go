@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 	"time"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -103,6 +104,33 @@ func TestCheckerAndViewAgreeOnLinksThatAreWiredAfterARecovery(t *testing.T) {
 	}
 	if d.view.Adjacencies(0).Recovery == 0 {
 		t.Error("no number has leapt")
+	}
+	for _, v := range d.checkIn(d.write()).Violations {
+		t.Error(v)
+	}
+}
+
+func TestCheckerAndViewAgreeOnSeedsAndLostNames(t *testing.T) {
+	d := newDrillUnder(t, must.Get(gen.Generate("small", 1, gen.Overrides{Seconds: new(1)})), evidence.Rules3)
+	d.play(100*time.Millisecond, 20)
+	d.recover(2)
+	d.commit(d.change(&pb.PlanEdit{Rules: uint32(evidence.Rules5)}))
+	d.grant(&pb.PlanGrant{Name: "a"})
+	revoked, rekeyed := d.view.Plan().GrantNamed("a").Wire(), plan.WireSwitch(d.Plan.Switch(2).Row())
+	revoked.Revoked, rekeyed.Key = true, keyOf("new").Public().Bytes()
+	link := func(port, ducts string) *pb.PlanLink {
+		return &pb.PlanLink{APort: port, B: 1, BPort: port, Floor: 1000, Ducts: ducts}
+	}
+	for _, edit := range []*pb.PlanEdit{
+		{Grants: []*pb.PlanGrant{revoked}}, {Switches: []*pb.PlanSwitchEdit{rekeyed}},
+		{Wire: []*pb.PlanLink{link("p", "x;y"), link("q", "y"), link("r", "")}},
+		{Unwire: []*pb.PlanPort{{Port: "p"}, {Port: "q"}}, Wire: []*pb.PlanLink{link("p", "z")}},
+		{Wire: []*pb.PlanLink{link("s", "x")}},
+	} {
+		d.commit(d.change(edit))
+	}
+	if d.view.Renewals() != 2 || d.view.Adjacencies(0).Recovery == 0 {
+		t.Errorf("the seed has had %d renewals, and the numbers are %v", d.view.Renewals(), d.view.Adjacencies(0))
 	}
 	for _, v := range d.checkIn(d.write()).Violations {
 		t.Error(v)

@@ -3,23 +3,29 @@ package check
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
-	adjacencyArea, seedArea = 0x20, 0x40
-	segmentRules            = 4
-	entryTable              = 255
-	lastAdjacency           = 4153
+	adjacencyArea, seedArea     = 0x20, 0x40
+	laterSeedArea               = 0x41
+	segmentRules, renewingRules = 4, 5
+	entryTable                  = 255
+	lastAdjacency               = 4153
 )
 
 // segmentFacts is what the root covers for source routing: the seed, and the numbers of the switches that have been rewired since.
 type segmentFacts struct {
-	seed     []byte
+	seed []byte
+	// later has the seeds after the first. The newest seed was made when so many keys had ended.
+	later    [][]byte
+	ended    uint64
 	numbered map[uint32]numbering
 }
 
@@ -37,8 +43,8 @@ type numbering struct {
 	recovery uint64
 }
 
-// editSegments is edit, for a founding plan or a change with those bytes.
-func (p *plan) editSegments(e *pb.PlanEdit, signed []byte) error {
+// editSegments is edit, for a founding plan or a change with those bytes. A switch has moved if it may have had numbers that a recovery lost.
+func (p *plan) editSegments(e *pb.PlanEdit, signed []byte, moved func(sw uint32) bool) error {
 	s := &p.segments
 	var before map[uint32]map[cable]uint32
 	if s.seed != nil && len(e.Wire)+len(e.Unwire) > 0 {
@@ -47,9 +53,15 @@ func (p *plan) editSegments(e *pb.PlanEdit, signed []byte) error {
 	if err := p.edit(e); err != nil {
 		return err
 	}
-	if s.seed == nil && e.Rules >= segmentRules {
-		sum := sha256.Sum256(append([]byte("cairn tag seed\x00"), signed...))
-		s.seed, s.numbered = append(sum[:], make([]byte, pageSize-len(sum))...), map[uint32]numbering{}
+	switch ended := p.keysEnded(); {
+	case s.seed == nil && e.Rules >= segmentRules:
+		s.seed, s.ended, s.numbered = seedRecord(signed, ended), ended, map[uint32]numbering{}
+		if e.Rules >= renewingRules && p.roster.GetLastRecovery() > 0 {
+			p.renumber(moved)
+		}
+	case s.seed != nil && ended != s.ended:
+		newest := slices.Concat([][]byte{s.seed}, s.later)[len(s.later)]
+		s.later, s.ended = append(s.later, seedRecord(slices.Concat(newest[:sha256.Size], signed), ended)), ended
 	}
 	if before == nil {
 		return nil
@@ -62,11 +74,7 @@ func (p *plan) editSegments(e *pb.PlanEdit, signed []byte) error {
 		}
 		is := was.after(after[sw])
 		if recovery := p.roster.GetLastRecovery(); is.last != was.last && recovery != was.recovery {
-			if was.last > 0 {
-				was.last += uint16(min(16*(recovery-was.recovery), uint64(lastAdjacency+1-was.last)/2))
-			}
-			was.recovery = recovery
-			is = was.after(after[sw])
+			is = was.leaping(recovery).after(after[sw])
 		}
 		if slices.Equal(is.record, numbering{}.after(after[sw]).record) {
 			delete(s.numbered, sw)
@@ -75,6 +83,54 @@ func (p *plan) editSegments(e *pb.PlanEdit, signed []byte) error {
 		}
 	}
 	return nil
+}
+
+func seedRecord(secret []byte, ended uint64) []byte {
+	sum := sha256.Sum256(append([]byte("cairn tag seed\x00"), secret...))
+	record := binary.BigEndian.AppendUint64(sum[:], ended)
+	return append(record, make([]byte, pageSize-len(record))...)
+}
+
+// keysEnded is 0 under the rules that renew no seed.
+func (p *plan) keysEnded() (n uint64) {
+	if p.facts.head.Rules < renewingRules {
+		return 0
+	}
+	works := func(revoked bool) {
+		if !revoked {
+			n--
+		}
+	}
+	for _, s := range p.switches {
+		n += uint64(len(s.keys))
+		works(s.revoked)
+	}
+	for _, a := range p.applications {
+		n += uint64(len(a.Key) / ed25519.PublicKeySize)
+		works(a.Revoked)
+	}
+	for key := range p.facts.records {
+		if key[0] == 'c' {
+			n++
+		}
+	}
+	return n - uint64(len(p.roster.Members))
+}
+
+func (p *plan) renumber(moved func(sw uint32) bool) {
+	for sw, floors := range p.cables() {
+		if moved(sw) {
+			p.segments.numbered[sw] = numbering{last: numbering{}.after(floors).last}.leaping(p.roster.GetLastRecovery()).after(floors)
+		}
+	}
+}
+
+func (n numbering) leaping(recovery uint64) numbering {
+	if n.last > 0 {
+		n.last += uint16(min(16*(recovery-n.recovery), uint64(lastAdjacency+1-n.last)/2))
+	}
+	n.recovery = recovery
+	return n
 }
 
 // cables gives the floor of each switch's links.
@@ -139,6 +195,9 @@ func (s *segmentFacts) entries() (entries []entry) {
 	if s.seed != nil {
 		entries = append(entries, entry{key: []byte{seedArea}, value: s.seed})
 	}
+	for i, seed := range s.later {
+		entries = append(entries, entry{key: numberedKey(laterSeedArea, uint32(i+1)), value: seed})
+	}
 	for sw, n := range s.numbered {
 		entries = append(entries, entry{key: numberedKey(adjacencyArea, sw), value: n.record})
 	}
@@ -168,4 +227,12 @@ func segmentFact(sw uint32, f heldFlow) entry {
 		key:   slices.Concat(numberedKey(switchArea, sw, flowPart, entryTable), fourBytes(0), key),
 		value: slices.Concat(numbers(uint64(len(value))), value, numbers(0x7f, uint64(f.date))),
 	}
+}
+
+// mayHaveMoved reports whether a switch is not back from a recovery, or has the empty flow that stands for entries before rules 4.
+func (m *model) mayHaveMoved(sw uint32) bool {
+	s := m.streams[sw]
+	return m.plan.switches[sw].hasInherited() || s.boot >= 1e9 && !s.surveyed || slices.ContainsFunc(slices.Collect(maps.Values(m.flowsOf(sw))), func(f heldFlow) bool {
+		return f.Table == entryTable-1 && f.Priority == 0 && f.Match.SizeVT() == 0
+	})
 }

@@ -125,9 +125,12 @@ func (r *replay) takeRule(s *service, j *journey, e *entry, first bool) bool {
 	return true
 }
 
+// A packet whose class has all the bits of once is unprotected after a leg's first backup.
+const once, unprotected = 7, 1
+
 // takeLeg reports whether the packet comes to the end of a leg's hops.
 func (r *replay) takeLeg(s *service, j *journey, leg *action) bool {
-	first := len(j.path)
+	first, spent := len(j.path), false
 	// note adds the turn of a hop to the path.
 	note := func(sw, i int) turn {
 		t := turn{adjacency: r.adjacency(sw, uint64(leg.hops[i])), class: leg.class}
@@ -154,8 +157,11 @@ func (r *replay) takeLeg(s *service, j *journey, leg *action) bool {
 		} else if lit {
 			return false
 		}
+		if spent {
+			t.class = unprotected
+		}
 		skipsNext, arrived := r.takeBackup(&s.probe, j, t, nil)
-		if !arrived {
+		if t.class, spent = leg.class, leg.class&once == once; !arrived {
 			if !slices.Contains(s.path, t) { // It has been moved onto the cut.
 				j.loss.failed = max(j.loss.failed, r.lastFell(t.adjacency))
 			}
