@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"

@@ -125,8 +125,8 @@ type Port struct {
 	// Resets counts the changes of its carrier. Unsized says that it has no MTU, as a tunnel has none.
 	MTU, Resets int
 	// Roams says that Open vSwitch has made the device, and so forwards by it in any namespace.
-	Roams bool
-	Unsized     bool
+	Roams   bool
+	Unsized bool
 }
 
 // recordKey is that of the record, among the root's external_ids.

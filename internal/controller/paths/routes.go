@@ -29,7 +29,7 @@ func (d *Deriver) routers(router *route.Router) routers {
 	x := d.index
 	return routers{
 		rivals: new(sync.Map),
-		open: sync.OnceValue(func() *route.Router { return d.open.Follow(router, slices.Collect(maps.Keys(x.closed))) }),
+		open:   sync.OnceValue(func() *route.Router { return d.open.Follow(router, slices.Collect(maps.Keys(x.closed))) }),
 		steady: sync.OnceValue(func() *route.Router {
 			if len(x.shunned) == len(x.closed) {
 				return nil

@@ -125,7 +125,9 @@ func (x *index) ready(c *fabric.Chain) bool {
 
 // repaired returns a chain with new hops for the legs that need them. That takes the fewest rules, and no change at the egress.
 func (w *work) repaired(b *book, c *fabric.Chain) (l layout, ok bool) {
-	if c == nil || !b.fits(c) || slices.ContainsFunc(c.Stops, func(stop segment.Stop) bool { return w.fails(b, stop.Switch) || stop.Filter && w.failsToFilter(b, stop.Switch) }) {
+	if c == nil || !b.fits(c) || slices.ContainsFunc(c.Stops, func(stop segment.Stop) bool {
+		return w.fails(b, stop.Switch) || stop.Filter && w.failsToFilter(b, stop.Switch)
+	}) {
 		return l, false
 	}
 	l.stops = c.Stops
