@@ -144,11 +144,11 @@ func TestAChangeThatWasDraftedWithNoSightOfTheApplicationsIsJudgedOnThem(t *test
 	s.refuses("cairnctl plan apply "+second, "displace shop/pay")
 }
 
-func TestAServiceThatIsDownIsNamedWhenWhatItAvoidsGoes(t *testing.T) {
+func TestAServiceThatIsDownIsNamedWhenWhatItAvoidsIsCabledElsewhere(t *testing.T) {
 	s := founded(t)
 	s.order("pay", "e1", "w1", &pb.ServiceConstraints{AvoidLinks: []string{"w2:3"}})
 	s.says("down fw 1")
-	s.signed("--unwire w2,3", "that they avoid: shop/pay")
+	s.signed("--unwire w2,3 --wire w2,3,fw,3,5 --wire w2,4,e2,3,5", "that they avoid: shop/pay")
 }
 
 func TestAnEarlierReleasesDraftShowedNoServiceByName(t *testing.T) {

@@ -56,6 +56,7 @@ func TestFeatures(t *testing.T) {
 		{"every kind of packet", carriesEveryKind},
 		{"dead links and switches", goesRoundFailures},
 		{"classes", takesOnlyItsClassesBackups},
+		{"cost", takesOneBackupALegUnderACost},
 		{"a failure between two headers", findsTheNextHopInTheNextHeader},
 		{"the longest leg on the longest backup", fitsTheMTU},
 		{"parallel links", sharesLoadByFlow},

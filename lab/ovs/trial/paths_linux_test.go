@@ -36,6 +36,25 @@ func goesRoundFailures(n *network) {
 	n.expect(dropped(everyKind()...)...)
 }
 
+func takesOneBackupALegUnderACost(n *network) {
+	const many, once = 1<<32 - 2, 1<<32 - 1
+	avoiding, costed := red, blue
+	avoiding.class, costed.class = many, once
+	n.add(avoiding, costed)
+	for _, class := range []segment.Class{many, once} {
+		n.protect(class, "a b", "a x b")
+		n.protect(class, "b fw", "b x fw")
+		n.protect(class, "d e", "d x e")
+	}
+	n.apply()
+	all := []probe{avoiding.carries(web.Frame()), costed.carries(web.Frame())}
+	n.cut("a-b")
+	n.cut("d-e")
+	n.expect(all...)
+	n.cut("b-fw")
+	n.expect(append(dropped(all[1]), all[0])...)
+}
+
 func takesOnlyItsClassesBackups(n *network) {
 	const class = 1<<32 - 2
 	avoiding, unprotected := red, red6
