@@ -15,8 +15,6 @@ import (
 const (
 	// MaxProbe bounds the content of a probe, in bytes.
 	MaxProbe = 1200
-	// maxOrder leaves room in that for the last switch's signature.
-	maxOrder = 1000
 	// probeQueue is no port's name, so probes have a bound of their own among the frames that wait.
 	probeQueue = ""
 )
@@ -46,7 +44,7 @@ func (a *Agent) ProbeArrived(leg segment.Leg, content []byte) {
 }
 
 func (a *Agent) ping(from ident.Member, order *pb.PingOrder) {
-	if order == nil || order.SizeVT() > maxOrder {
+	if order == nil || order.SizeVT() > ping.MaxOrder {
 		return
 	}
 	answer := func(r *pb.PingResult) { a.post(false, func(m *reporter.Machine, _ time.Time) { m.Pinged(from, r) }) }

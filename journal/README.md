@@ -73,6 +73,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Forwarding
 
+- [judging-the-way-there](judging-the-way-there.md): The egress is asked about a probe whose answer was lost.
 - [counting-each-packet-once](counting-each-packet-once.md): Totals by the flow's key, last counts, and a file for the next run.
 - [holding-a-lost-hand-over](holding-a-lost-hand-over.md): The agent drops a routed prefix in the operator's bridge while no flow can hand it over.
 - [shielding-the-host](shielding-the-host.md): Tables of nftables keep the switch's Linux off adopted ports.

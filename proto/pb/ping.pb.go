@@ -31,7 +31,9 @@ type PingOrder struct {
 	From   *ServiceEnd `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	To     *ServiceEnd `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
 	// The adjacencies by which the last switch is to answer. A line answers by its own way back.
-	HopsBack      []uint32 `protobuf:"varint,5,rep,packed,name=hops_back,json=hopsBack,proto3" json:"hops_back,omitempty"`
+	HopsBack []uint32 `protobuf:"varint,5,rep,packed,name=hops_back,json=hopsBack,proto3" json:"hops_back,omitempty"`
+	// The digest of an earlier order. This one then has no probe sent, and only asks the switch in from whether that one's has arrived.
+	About         []byte `protobuf:"bytes,6,opt,name=about,proto3" json:"about,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,11 +103,19 @@ func (x *PingOrder) GetHopsBack() []uint32 {
 	return nil
 }
 
+func (x *PingOrder) GetAbout() []byte {
+	if x != nil {
+		return x.About
+	}
+	return nil
+}
+
 // PingResult is what became of a probe.
 type PingResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Order *PingOrder             `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
 	// The last switch's, of the order. It is empty if no answer came within a second.
+	// For an order with about, it is of the earlier one, and empty if that probe has not arrived.
 	FarSignature []byte `protobuf:"bytes,2,opt,name=far_signature,json=farSignature,proto3" json:"far_signature,omitempty"`
 	RoundTripUs  uint32 `protobuf:"varint,3,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	// Why no probe was sent, if none was.
@@ -185,13 +195,14 @@ var File_cairn_v1_ping_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_ping_proto_rawDesc = "" +
 	"\n" +
-	"\x13cairn/v1/ping.proto\x12\bcairn.v1\x1a\x1acairn/v1/application.proto\"\xa6\x01\n" +
+	"\x13cairn/v1/ping.proto\x12\bcairn.v1\x1a\x1acairn/v1/application.proto\"\xbc\x01\n" +
 	"\tPingOrder\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12(\n" +
 	"\x04from\x18\x03 \x01(\v2\x14.cairn.v1.ServiceEndR\x04from\x12$\n" +
 	"\x02to\x18\x04 \x01(\v2\x14.cairn.v1.ServiceEndR\x02to\x12\x1b\n" +
-	"\thops_back\x18\x05 \x03(\rR\bhopsBack\"\xb8\x01\n" +
+	"\thops_back\x18\x05 \x03(\rR\bhopsBack\x12\x14\n" +
+	"\x05about\x18\x06 \x01(\fR\x05about\"\xb8\x01\n" +
 	"\n" +
 	"PingResult\x12)\n" +
 	"\x05order\x18\x01 \x01(\v2\x13.cairn.v1.PingOrderR\x05order\x12#\n" +

@@ -1,5 +1,6 @@
 // Package probe is a switch's part in a ping. The first switch sends a probe by its rule of the service, each stop passes it on by its
 // own, and the last signs it and sends it back. Between stops the bridges forward it as they do a customer's packet.
+// The way back may be one that nothing protects, so the last switch can also be asked whether a probe has arrived.
 package probe
 
 import (
@@ -29,6 +30,8 @@ type Prober struct {
 	mu     sync.Mutex
 	probes map[ident.Hash]*probe
 	shares map[ident.Member]elapsed.Allowance
+	// arrived has this switch's signature for each probe that has ended here, by its order's digest.
+	arrived map[string][]byte
 }
 
 // probe is one that this switch has sent.
@@ -60,10 +63,12 @@ func (p *Prober) Ping(from ident.Member, order *pb.PingOrder, answer func(*pb.Pi
 	p.shares[from], p.probes[id] = share, &probe{order: order, sent: now, askers: map[ident.Member]func(*pb.PingResult){from: answer}}
 	time.AfterFunc(ping.Patience, p.locked(func() { p.finish(id, new(pb.PingResult)) }))
 	time.AfterFunc(ping.Memory, p.locked(func() { delete(p.probes, id) }))
-	if first := p.ingress(order, order.From); first != nil {
+	if len(order.About) > 0 {
+		p.finish(id, &pb.PingResult{FarSignature: p.arrived[string(order.About)]})
+	} else if first := p.ingress(order, order.From); first != nil {
 		p.pass(first, &pb.PingResult{Order: order})
 	} else {
-		p.finish(id, &pb.PingResult{Refusal: "its first switch has no rule for it"})
+		p.finish(id, &pb.PingResult{Refusal: "its first switch has no rule for it, or no bridge that works"})
 	}
 }
 
@@ -103,8 +108,17 @@ func (p *Prober) pass(rule *segment.Rule, r *pb.PingResult) {
 		}
 	case rule.Deliver.Circuit == circuit(o, o.GetTo()):
 		r.FarSignature = p.Arrived(o)
+		p.remember(ping.Digest(o), r.FarSignature)
 		p.answer(r)
 	}
+}
+
+func (p *Prober) remember(id ident.Hash, signature []byte) {
+	if p.arrived == nil {
+		p.arrived = map[string][]byte{}
+	}
+	p.arrived[string(id[:])] = signature
+	time.AfterFunc(ping.Memory, p.locked(func() { delete(p.arrived, string(id[:])) }))
 }
 
 func (p *Prober) answer(r *pb.PingResult) {

@@ -20,10 +20,11 @@ const delay = 5 * time.Millisecond
 
 // pair is the two ends of a service, which are that far apart.
 type pair struct {
-	first *probe.Prober
+	first, last *probe.Prober
 	ping.Ends
 	sent int
-	dark bool
+	// dark loses the probes, and darkBack their answers.
+	dark, darkBack bool
 }
 
 func newPair(exit string) *pair {
@@ -44,9 +45,11 @@ func newPair(exit string) *pair {
 		}
 	}
 	last.Send = func(s *segment.Send, _ uint64, content []byte) {
-		time.AfterFunc(delay, func() { first.Receive(s.Leg, content) })
+		if !p.darkBack {
+			time.AfterFunc(delay, func() { first.Receive(s.Leg, content) })
+		}
 	}
-	p.first, p.Ends = first, ping.Ends{First: first.Key.Public(), Last: last.Key.Public()}
+	p.first, p.last, p.Ends = first, last, ping.Ends{First: first.Key.Public(), Last: last.Key.Public()}
 	return p
 }
 
@@ -92,6 +95,35 @@ func TestNoControllerCanAlterAResult(t *testing.T) {
 		// Nor can the first switch say alone that a probe arrived.
 		if answered, _ := p.Check(ident.Cluster{}, order(9), p.first.Sign(&pb.PingResult{Order: order(9), FarSignature: p.first.Arrived(order(9))})); answered {
 			t.Error("the first switch's word is taken for the last one's")
+		}
+	})
+}
+
+func TestTheLastSwitchSaysWhetherAProbeArrived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPair("out")
+		ask := func(question *pb.PingOrder) (r *pb.PingResult) {
+			p.last.Ping(1, question, func(got *pb.PingResult) { r = got })
+			return r
+		}
+		early := ask(ping.Question(order(1), 7))
+		p.darkBack = true
+		if r := p.ping(1, order(1)); r.FarSignature != nil {
+			t.Fatalf("the answer came: %v", r)
+		}
+		p.dark = true
+		p.ping(1, order(2))
+		for nonce, want := range map[uint64]bool{1: true, 2: false} {
+			question := ping.Question(order(nonce), 8)
+			if arrived, err := p.Check(ident.Cluster{}, question, ask(question)); arrived != want || err != nil || p.sent != 2 {
+				t.Errorf("of probe %d it says %v, %v, and %d were sent", nonce, arrived, err, p.sent)
+			}
+		}
+		question := ping.Question(order(1), 9)
+		for name, forged := range map[string]*pb.PingResult{"an answer from before the probe": early, "the first switch's word": p.first.Sign(&pb.PingResult{Order: question})} {
+			if _, err := p.Check(ident.Cluster{}, question, forged); err == nil {
+				t.Errorf("%s passes", name)
+			}
 		}
 	})
 }

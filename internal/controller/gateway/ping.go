@@ -28,14 +28,14 @@ func (g *Gateway) Ping(ctx context.Context, sw ident.Switch, order *pb.PingOrder
 		out := outputs.Get().(*delivery.Output)
 		reached := g.core.Ping(time.Now(), sw, order, out)
 		if g.carryOut(out); !reached {
-			return nil, errors.New("the first switch does not report to this controller")
+			return nil, errors.New("the switch does not report to this controller")
 		}
 		select {
 		case r := <-result:
 			return r, nil
 		case <-time.After(pingAgain):
 		case <-ctx.Done():
-			return nil, errors.New("the first switch does not answer")
+			return nil, errors.New("the switch does not answer")
 		}
 	}
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 
 	"connectrpc.com/connect"
@@ -26,6 +27,9 @@ func (s *service) Ping(ctx context.Context, req *pb.PingRequest) (_ *pb.PingResu
 	}
 	if err != nil {
 		return nil, err
+	}
+	if order.SizeVT() > ping.MaxOrder {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("an order has at most %d bytes", ping.MaxOrder))
 	}
 	sw, known := s.Ring.Plan().Named(order.From.GetSwitch())
 	if !known {

@@ -17,8 +17,10 @@ const (
 	Patience = time.Second
 	// Timeout is how long a controller waits for its result.
 	Timeout = 3 * time.Second
-	// Memory is how long a switch knows an order again. It outlasts Timeout, so no controller can have a probe repeated and show the best.
+	// Memory is how long a switch knows an order again, or a probe that has arrived. It outlasts Timeout, so no controller can have a probe repeated and show the best.
 	Memory = 10 * time.Second
+	// MaxOrder leaves room in a probe for the last switch's signature. It is in bytes.
+	MaxOrder = 1000
 )
 
 // Digest names an order.
@@ -52,10 +54,21 @@ func (s Signer) Sign(r *pb.PingResult) *pb.PingResult {
 // Ends has the keys of a service's first and last switch.
 type Ends struct{ First, Last keys.Public[keys.Switch] }
 
-// Check reports whether a result shows that the probe of an order was answered. It fails unless the first switch has signed it.
-func (e Ends) Check(cluster ident.Cluster, o *pb.PingOrder, r *pb.PingResult) (answered bool, _ error) {
-	if !proto.Equal(r.GetOrder(), o) || !e.First.Verify(keys.ProbeResult, cluster, digestOf(r), r.Signature) {
-		return false, errors.New("the first switch did not sign this result for this probe")
+// Question returns the order that asks a service's last switch whether a probe has arrived.
+// Its nonce must be random, or a controller could have it answered while the probe was on its way.
+func Question(o *pb.PingOrder, nonce uint64) *pb.PingOrder {
+	about := Digest(o)
+	return &pb.PingOrder{Nonce: nonce, From: &pb.ServiceEnd{Switch: o.To.GetSwitch()}, About: about[:]}
+}
+
+// Check reports whether a result shows that the probe of an order, or of a [Question], arrived. It fails unless the switch that was asked has signed it.
+func (e Ends) Check(cluster ident.Cluster, o *pb.PingOrder, r *pb.PingResult) (arrived bool, _ error) {
+	signer, probe := e.First, Digest(o)
+	if len(o.About) == len(probe) {
+		signer, probe = e.Last, ident.Hash(o.About)
 	}
-	return e.Last.Verify(keys.ProbeArrived, cluster, Digest(o), r.FarSignature), nil
+	if !proto.Equal(r.GetOrder(), o) || !signer.Verify(keys.ProbeResult, cluster, digestOf(r), r.Signature) {
+		return false, errors.New("the switch did not sign this result for this order")
+	}
+	return e.Last.Verify(keys.ProbeArrived, cluster, probe, r.FarSignature), nil
 }

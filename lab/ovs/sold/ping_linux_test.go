@@ -25,15 +25,15 @@ import (
 )
 
 type pinged struct {
-	Sent, Received int
-	RTT            *struct{ Min, Avg, Max float64 } `json:"rtt_ms"`
+	Sent, Received, Unknown int
+	RTT                     *struct{ Min, Avg, Max float64 } `json:"rtt_ms"`
 }
 
-// ping sends two probes. The command must fail just if none is answered.
+// ping sends two probes. The command must fail just if none arrives.
 func (n *network) ping(name string) (p pinged) {
 	n.Helper()
 	text, err := n.Cairnctl(n.Context(), "service", "ping", name, "--count", "2", "--json")
-	if json.Unmarshal([]byte(text), &p) != nil || p.Sent != 2 || (err != nil) != (p.Received == 0) || (p.RTT == nil) != (p.Received == 0) {
+	if json.Unmarshal([]byte(text), &p) != nil || p.Sent != 2 || (err != nil) != (p.Received == 0) || p.RTT != nil && p.Received == 0 {
 		n.Fatalf("the ping of %s printed %s, with %v", name, text, err)
 	}
 	return p
@@ -44,7 +44,7 @@ func (n *network) awaitAnswers(names ...string) {
 	for _, name := range names {
 		must.Await(n, "answers from "+name, func() bool {
 			p := n.ping(name)
-			return p.Received == 2 && 0 <= p.RTT.Min && p.RTT.Min <= p.RTT.Avg && p.RTT.Avg <= p.RTT.Max && p.RTT.Max < 2000
+			return p.Received == 2 && p.RTT != nil && 0 <= p.RTT.Min && p.RTT.Min <= p.RTT.Avg && p.RTT.Avg <= p.RTT.Max && p.RTT.Max < 2000
 		})
 	}
 }
@@ -87,7 +87,7 @@ func TestAPingFindsABlackHoleThatTheRulesDoNotShow(t *testing.T) {
 	n.run(n.Bridges["f1"].Space, "tc qdisc add dev z clsact")
 	must.Get(n.Bridges["f1"].Run(exec.Command("tc", "filter", "add", "dev", "z", "egress", "protocol", "0x894f", "bpf", "da", "bytecode", drop)))
 	for _, name := range []string{"line", "shop/ip"} {
-		if p := n.ping(name); p.Received != 0 {
+		if p := n.ping(name); p.Received != 0 || p.Unknown != 0 {
 			t.Errorf("%s answers through the black hole: %+v", name, p)
 		}
 		n.await(name, func(s *client.ServiceStatus) bool { return s.InForce && s.State != "down" })
