@@ -257,6 +257,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Trials and reviews
 
+- [trial-of-the-clients-record](trial-of-the-clients-record.md): Three writers on one key through outages of minutes, with a checker of its own.
 - [contradictions-settled](contradictions-settled.md): What holds, where two documents disagreed.
 - [trial-of-room-and-archives](trial-of-room-and-archives.md): The fixes of placement, archives and outages, tried by a new tester.
 - [trial-of-the-edges](trial-of-the-edges.md): The fixes of ports and filters, tried with real packets.

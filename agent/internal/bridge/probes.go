@@ -44,7 +44,7 @@ func (d driver) Rule(key string) *segment.Rule {
 	d.report.mu.Lock()
 	defer d.report.mu.Unlock()
 	item, _ := segment.Entry{Key: key, Value: d.report.entries[key]}.Item() // With no value it is malformed.
-	if rule, is := item.(segment.Rule); is && d.probes.carried.Load() {
+	if rule, is := item.(segment.Rule); is && d.carried.Load() {
 		return &rule
 	}
 	return nil
