@@ -52,7 +52,8 @@ func (x *index) narrow(l *leeway, t *fabric.Terms, spare uint64, ban diverse.Ban
 	if peer, _, _ := x.Hop(c.Switch, c.Hop); c.Next != 0 {
 		spared += x.Cost(peer, c.Next)
 	}
-	margin := t.Margin(spare, ban)
+	margin := t.Margin(route.Route{}, ban)
+	margin.Cost = spare
 	l.Narrow(margin, spared)
 	l.ban = diverse.Ban{Switches: append(l.ban.Switches, margin.Switches...), Links: append(l.ban.Links, margin.Links...)}
 	l.costed = l.costed || t.Limits.MaxCost > 0

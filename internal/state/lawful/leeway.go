@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/route"
 )
 
 // Leeway is what some services allow the backup of a link that they cross. A nil Leeway allows any.
@@ -40,9 +41,9 @@ func (t Terms) Spare(cost uint64) uint64 {
 	return min(plenty, t.Limits.MaxCost-cost)
 }
 
-// Margin returns that of a path with so much cost to spare. The ban is what a partner's path adds to the terms.
-func (t Terms) Margin(spare uint64, ban diverse.Ban) Margin {
-	m := Margin{ban, spare}
+// Margin returns that of such a path. The ban is what a partner's path adds to the terms.
+func (t Terms) Margin(path route.Route, ban diverse.Ban) Margin {
+	m := Margin{ban, t.Spare(path.Cost)}
 	if t.Limits == nil {
 		return m
 	}

@@ -10,6 +10,7 @@ import (
 
 // Either release must also settle what the mixture has left: this one after the upgrade, and the earlier after going back.
 func TestNoMixtureOfTwoReleasesDecisionsMisleadsAPacket(t *testing.T) {
+	earlierReleaseDecides = true
 	total := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+4**numSeeds; seed++ {
 		trial, old := []func(testing.TB, uint64) *trial{newRatedTrial, newRatedTrial, newTrial}[seed%3](t, seed), new(earlier.Deriver)
