@@ -34,14 +34,14 @@ type filterWatch struct {
 	tracksOutside, translates, resumes map[string]bool
 	// own has the keys of Cairn's, and derived those of them that follow from the operator's.
 	own, derived map[string]bool
-	// changes counts those of all flows.
-	changes uint64
+	// changes counts those of all flows, and renewals those that start the timeout of one of the operator's.
+	changes, renewals uint64
 
 	// served is the state for which those were last written, or refused.
 	served struct {
-		needs   pipeline.Needs
-		changes uint64
-		refused map[pipeline.Bundle]bool
+		needs             pipeline.Needs
+		changes, renewals uint64
+		refused           map[pipeline.Bundle]bool
 	}
 }
 
@@ -70,7 +70,9 @@ func (w *filterWatch) flowChanged(c openflow.Change) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	key := c.Key()
-	w.changes++
+	if w.changes++; !c.Remove && c.HardTimeout != 0 && !pipeline.IsDerivedFlow(c.Flow) {
+		w.renewals++
+	}
 	note := func(keys map[string]bool, holds bool) {
 		if delete(keys, key); !c.Remove && holds {
 			keys[key] = true
@@ -99,16 +101,16 @@ func (w *filterWatch) look() (s filterState, lacking []openflow.Change) {
 	return s, lacking
 }
 
-// tally returns how many changes there have been, and how many flows are derived.
-func (w *filterWatch) tally() (changes uint64, derived int) {
+// tally returns how many changes and renewals there have been, and how many flows are derived.
+func (w *filterWatch) tally() (changes, renewals uint64, derived int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.changes, len(w.derived)
+	return w.changes, w.renewals, len(w.derived)
 }
 
 // serve gives the bridge just the flows that follow from the operator's. A line whose flows it refuses gets none, and so passes nothing.
 func (w *filterWatch) serve(needs pipeline.Needs) (refusal error) {
-	changes, derived := w.tally()
+	changes, renewals, derived := w.tally()
 	if derived == 0 && needs.Equal(pipeline.Needs{}) || changes == w.served.changes && needs.Equal(w.served.needs) && len(w.served.refused) == 0 {
 		w.served.refused = nil
 		return nil
@@ -117,17 +119,20 @@ func (w *filterWatch) serve(needs pipeline.Needs) (refusal error) {
 	// Half of a bundle of the operator's must not be taken for a filter. The rest of it will call for another pass.
 	if err := w.monitor.Sync(); err != nil {
 		return nil //nolint:nilerr // The monitor has ended, and the filter counts as lost.
-	} else if now, _ := w.tally(); now != changes {
+	} else if now, _, _ := w.tally(); now != changes {
 		return nil
 	}
 	held := map[string]openflow.Flow{}
 	operators := slices.DeleteFunc(flows, func(f openflow.Flow) bool {
 		if pipeline.IsDerivedFlow(f) {
+			if f.HardTimeout != 0 && renewals != w.served.renewals {
+				f.Actions = nil // So it differs, and its timeout starts anew.
+			}
 			held[f.Key()] = f
 		}
 		return pipeline.IsFilterFlow(f)
 	})
-	w.served.needs, w.served.changes, w.served.refused = needs, changes, map[pipeline.Bundle]bool{}
+	w.served.needs, w.served.changes, w.served.renewals, w.served.refused = needs, changes, renewals, map[pipeline.Bundle]bool{}
 	due := differences(held, needs.Flows(operators))
 	if len(due) == 0 {
 		return nil

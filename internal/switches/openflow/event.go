@@ -37,6 +37,8 @@ type PortNumber uint32
 const (
 	maxPort        PortNumber = 0xffffff00
 	portController PortNumber = 0xfffffffd
+	// WhenceItCame stands for the packet's in-port, in an output.
+	WhenceItCame PortNumber = 0xfffffff8
 )
 
 var reservedPorts = []string{"in_port", "table", "normal", "flood", "all", "controller", "local", "any"}

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -16,7 +17,8 @@ import (
 //     Two bits of the frame's own address wait in the mark, and it is changed so that it is no port's.
 //   - A frame is marked as waiting at the ingress filter, and at either filter if it is wrapped. It is taken back only if a gate has
 //     cleared that. A line's gate is written with its copies, so a filter that is loaded anew loses both.
-//   - A wrapped frame has a gate only if no rule would judge it differently unwrapped, or if the operator passes that type by name.
+//   - A wrapped frame's gate also clears that it is wrapped, if no rule would judge it differently unwrapped. Otherwise only a flow
+//     beside one of the operator's that passes its type by name does, so the frame must come to that flow's table, and meet its conditions.
 const lineBits = 7
 
 var (
@@ -63,55 +65,120 @@ func forSource(flows []openflow.Flow, address [6]byte) (some []openflow.Flow) {
 }
 
 // flows takes the operator's that its port's address may match.
+//
+// A rule that is renewed outlasts its timeout, and its copy must not lapse before it, unless that only loses frames. So a copy that
+// drops has no timeout, and one that leaves the verdict to other flows gives its own to the gates.
 func (l ScreenedLine) flows(ofPort []openflow.Flow) (flows []openflow.Flow) {
 	mark, ticket := l.Ticket.lineMark(), lineTicket
 	var own []openflow.Flow
+	var lease uint16
 	for _, f := range ofPort {
 		value, mask := f.Match.Bits(openflow.Mark)
 		// A later table may see another tag.
 		if (value^mark)&mask&ticket != 0 || f.Table == 0 && l.VLAN != segment.WholePort && !f.Match.Admits(uint16(l.VLAN)) {
 			continue
 		}
-		own = append(own, f)
-		if _, bySource := f.Match.Find(openflow.EthSrc); bySource {
-			f.Cookie, f.Match = cookie, f.Match.Without(openflow.EthSrc, openflow.Mark).With(openflow.Masked(openflow.Mark, 4, value|mark, mask|ticket))
-			if drops(f) {
-				// The operator's own flow gets a copy of the frame, or its idle timeout would pass under a line's traffic. With no step that is never taken back.
-				f.Actions = actions{openflow.Clone(openflow.SetField(openflow.Exactly(openflow.EthSrc, SourceAtFilter(l.Port))), stepInMark.Load(0), openflow.Resubmit(f.Table))}
-			}
-			flows = append(flows, f)
+		_, bySource := f.Match.Find(openflow.EthSrc)
+		f.Match = f.Match.Without(openflow.EthSrc)
+		if own = append(own, f); !bySource {
+			continue
 		}
+		f.Cookie, f.Match = cookie, withMark(f.Match, mark, ticket)
+		if drops(f) {
+			// The operator's own flow gets a copy of the frame, or its idle timeout would pass under a line's traffic. With no step that is never taken back.
+			f.Actions = actions{openflow.Clone(openflow.SetField(openflow.Exactly(openflow.EthSrc, SourceAtFilter(l.Port))), stepInMark.Load(0), openflow.Resubmit(f.Table))}
+			f.HardTimeout = 0
+		} else if f.HardTimeout != 0 && !passes(f) {
+			lease, f.HardTimeout = min(cmp.Or(lease, f.HardTimeout), f.HardTimeout), 0
+		}
+		flows = append(flows, f)
 	}
-	return slices.Concat(flows, []openflow.Flow{gate(mark, ticket, 0)}, gates(mark, ticket, own, !isTag(l.VLAN)))
+	for _, f := range append(gates(mark, ticket, own, !isTag(l.VLAN)), gate(mark, ticket, 0)) {
+		f.HardTimeout = cmp.Or(f.HardTimeout, lease)
+		flows = append(flows, f)
+	}
+	return flows
+}
+
+// withMark adds a condition to any that a match has on the mark.
+func withMark(m match, value, mask uint64) match {
+	own, ofOwn := m.Bits(openflow.Mark)
+	return m.Without(openflow.Mark).With(openflow.Masked(openflow.Mark, 4, own&^mask|value, ofOwn|mask))
 }
 
 func drops(f openflow.Flow) bool { return len(f.Actions)+len(f.Others) == 0 && f.Goto == 0 }
 
+func passes(f openflow.Flow) bool {
+	return slices.ContainsFunc(f.Actions, openflow.Output(openflow.WhenceItCame).Equal)
+}
+
+// reachable returns those of some flows that a frame can meet. A table may be set to hand on what it misses.
+func reachable(flows []openflow.Flow) []openflow.Flow {
+	tables, reached := map[uint8][]openflow.Flow{}, map[uint8]bool{}
+	// floors has the priority of each table's first flow that takes every frame.
+	floors := map[uint8]uint16{}
+	for _, f := range flows {
+		if len(f.Match) == 0 {
+			floors[f.Table] = max(floors[f.Table], f.Priority)
+		}
+	}
+	for _, f := range flows {
+		if f.Priority >= floors[f.Table] {
+			tables[f.Table] = append(tables[f.Table], f)
+		}
+	}
+	var all []openflow.Flow
+	var visit func(uint8)
+	visit = func(table uint8) {
+		if reached[table] {
+			return
+		}
+		reached[table], all = true, append(all, tables[table]...)
+		for _, f := range tables[table] {
+			visit(f.Goto)
+			f.Does(func(a openflow.Action) bool {
+				if next, named := a.Table(); named {
+					visit(next)
+				}
+				return false
+			})
+		}
+		if _, missesNone := floors[table]; !missesNone {
+			visit(table + 1)
+		}
+	}
+	visit(0)
+	return all
+}
+
 // gates returns those for the wrapped frames with some mark, which some flows judge. OwnTag says that the tag which they see is the customer's.
 func gates(mark, mask uint64, judges []openflow.Flow, ownTag bool) (flows []openflow.Flow) {
-	passed := map[uint64]bool{}
+	judges = reachable(judges)
+	namesType := false
 	for _, f := range judges {
-		if kind, names := f.Match.Number(openflow.EthType); names {
-			passed[kind] = passed[kind] || !drops(f)
+		kind, names := f.Match.Number(openflow.EthType)
+		if namesType = namesType || names; names && !drops(f) && slices.Contains(wrappers, kind) {
+			flows = append(flows, openflow.Flow{
+				Table: f.Table, Priority: math.MaxUint16, Cookie: cookie, HardTimeout: f.HardTimeout,
+				Match: withMark(f.Match, mark|wrapped.Mask(), mask|waiting.Mask()|wrapped.Mask()), Actions: actions{wrapped.Load(0), openflow.Resubmit(f.Table)},
+			})
 		}
 	}
 	switch {
-	case len(passed) > 0:
+	case len(flows) > 0:
+		stillWrapped := gate(mark, mask, 1)
+		stillWrapped.Actions = actions{waiting.Load(0), openflow.Resubmit(0)}
+		return append(flows, stillWrapped)
+	case namesType:
+		return nil
 	case ownTag && slices.ContainsFunc(judges, func(f openflow.Flow) bool { return f.Match.NamesVLAN() }):
 		// A host looks past a tag of VLAN 0, to the one that those flows would have judged.
 		for _, tag := range append(namedVLANs(), openflow.InVLAN(0)) {
 			flows = append(flows, gate(mark, mask, 1, tag))
 		}
 		return flows
-	default:
-		return []openflow.Flow{gate(mark, mask, 1)}
 	}
-	for _, kind := range wrappers {
-		if passed[kind] {
-			flows = append(flows, gate(mark, mask, 1, ofType(uint16(kind))))
-		}
-	}
-	return flows
+	return []openflow.Flow{gate(mark, mask, 1)}
 }
 
 func gate(mark, mask, isWrapped uint64, more ...openflow.Field) openflow.Flow {
