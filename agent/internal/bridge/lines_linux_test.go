@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -124,6 +125,71 @@ func TestALineWhoseFilterHasNoRoomForItsFlowsIsShutAndReported(t *testing.T) {
 	must.Pass(t, s.bridge.Exec(t.Context(), "ovs-ofctl del-flows cairn-ingress table=1"))
 	s.await()
 	s.until(func() bool { return !s.reports(lost) })
+}
+
+func TestOnlyAPermitThatAFrameMeetsLetsItPassUnread(t *testing.T) {
+	const hidden = "8100000081000000"
+	s := newScreenedLine(t)
+	own := []string{"priority=9,dl_src=" + sourceOf(sender) + ",actions=load:1->reg0,goto_table:1", "table=1,priority=9,udp,tp_dst=23,actions=drop", "table=1,priority=0,actions=in_port"}
+	for _, others := range [][]string{
+		{"priority=1,dl_type=0x8100,actions=in_port"}, {"priority=1,actions=goto_table:2", "table=2,dl_type=0x8100,actions=in_port"}, {"table=1,priority=5,reg0=2,dl_type=0x8100,actions=in_port"}, {"table=1,priority=5,dl_vlan=9,dl_type=0x8100,actions=in_port"},
+	} {
+		must.Pass(t, s.bridge.Reload(t.Context(), "cairn-ingress", append(others, own...)...))
+		s.await()
+		barred := s.send("06:00:00:00:00:09", hidden)
+		if s.await(); s.to.has(barred) {
+			t.Errorf("a frame has passed unread by %q", others)
+		}
+	}
+	for _, filter := range [][]string{
+		append(own, "table=1,priority=5,reg0=1,dl_type=0x8100,actions=in_port"), {own[0], own[2], "dl_src=" + sourceOf("red") + ",actions=goto_table:2", "table=2,udp,actions=drop"},
+	} {
+		must.Pass(t, s.bridge.Reload(t.Context(), "cairn-ingress", filter...))
+		must.Get(s.bridge.Ask(t.Context(), "revalidator/purge"))
+		first := s.size + 1
+		s.until(func() bool {
+			s.size = first - 1
+			return s.to.has(s.send("06:00:00:00:00:09", hidden))
+		})
+	}
+}
+
+func TestNoCopyOfARuleLapsesBeforeItButToLoseFrames(t *testing.T) {
+	s, port := newScreenedLine(t), "dl_src="+sourceOf(sender)
+	permit := "priority=5,hard_timeout=1001,tcp," + port + ",actions=in_port"
+	must.Pass(t, s.bridge.Reload(t.Context(), "cairn-ingress", "hard_timeout=1000,"+bar(), permit, "priority=5,hard_timeout=1002,arp,"+port+",actions=goto_table:1", "priority=0,actions=in_port"))
+	s.await()
+	derived := func(match string) string {
+		return must.Get(s.bridge.Flows(t.Context(), "dump-flows cairn-ingress cookie=0xca12000000000000/-1,%s", match))
+	}
+	if strings.Contains(derived("udp")+derived("arp"), "hard_timeout") || !strings.Contains(derived("tcp"), "hard_timeout=1001") || !strings.Contains(derived(""), "hard_timeout=1002") {
+		t.Errorf("the line has the flows\n%s", derived(""))
+	}
+	monitor := must.Get(s.config.Switch.Daemon.Monitor(t.Context(), layout.IngressBridge, func(c openflow.Change) {
+		if c.HardTimeout == 1001 && pipeline.IsDerivedFlow(c.Flow) {
+			s.rules <- struct{}{}
+		}
+	}))
+	defer monitor.Close()
+	<-s.rules
+	must.Pass(t, s.bridge.Exec(t.Context(), "ovs-ofctl add-flow cairn-ingress %s", permit))
+	s.until(func() bool { return len(s.rules) > 0 })
+}
+
+func TestOffloadedPacketsAreNotMeasured(t *testing.T) {
+	s := site{sight: sight{Layout: &layout.Layout{Userspace: true, Offloads: true, Ports: map[string]layout.Port{
+		"p": {Use: layout.Use{Role: layout.Tenant}, MTU: 1500}, "l": {Use: layout.Use{Role: layout.Link}, MTU: 2000},
+	}}, present: map[string]bool{"p": true, "l": true}}}
+	if sw := s.pipeline(); sw.Ports["p"].MTU != 0 || sw.Links["l"].TwinMTU != 0 || sw.Links["l"].MTU != 2000 {
+		t.Errorf("the ports are %+v and %+v", sw.Ports, sw.Links)
+	}
+}
+
+func TestFixedFlowsThatDoNotFitAreReportedAsAFullTable(t *testing.T) {
+	s := newLone(t)
+	must.Pass(t, s.bridge.Change(t.Context(), fmt.Sprintf("--id=@t create Flow_Table flow_limit=1 overflow_policy=refuse -- set Bridge cairn flow_tables:%d=@t", pipeline.Inspect)))
+	must.Pass(t, s.bridge.Exec(t.Context(), "ovs-ofctl del-flows cairn"))
+	s.until(func() bool { return s.worker.report.has(segment.Condition{Kind: segment.TableFull}.Entry().Key) })
 }
 
 func TestARuleForAPortBindsItsLinesWhileTheAgentIsDead(t *testing.T) {

@@ -60,6 +60,14 @@ func (s *site) mtu(ofPort int) pipeline.MTU {
 	return pipeline.MTU(min(ofPort, math.MaxUint16))
 }
 
+// edgeMTU is for frames with no header of Cairn's. The measure would take one that is still to be cut for too large.
+func (s *site) edgeMTU(ofPort int) pipeline.MTU {
+	if s.Offloads {
+		return 0
+	}
+	return s.mtu(ofPort)
+}
+
 // pipeline returns the switch's ports for the compiler.
 func (s *site) pipeline() pipeline.Switch {
 	sw := pipeline.Switch{Links: map[string]pipeline.Link{}, Ports: map[string]pipeline.Port{}}
@@ -68,17 +76,18 @@ func (s *site) pipeline() pipeline.Switch {
 		switch p := s.Ports[name]; p.Role {
 		case layout.Link:
 			l := s.links[name].Pipeline()
-			l.Number, l.Twin, l.MTU = p.Number, p.TwinNumber, s.mtu(cmp.Or(int(s.links[name].FarMTU), p.MTU))
+			mtu := cmp.Or(int(s.links[name].FarMTU), p.MTU)
+			l.Number, l.Twin, l.MTU, l.TwinMTU = p.Number, p.TwinNumber, s.mtu(mtu), s.edgeMTU(mtu)
 			sw.Links[name] = l
 		case layout.Tenant:
-			sw.Ports[name] = pipeline.Port{Number: p.Number, Shared: p.Shared, Twin: p.TwinNumber, Screen: s.screen(p.Filtered), MTU: s.mtu(p.MTU)}
+			sw.Ports[name] = pipeline.Port{Number: p.Number, Shared: p.Shared, Twin: p.TwinNumber, Screen: s.screen(p.Filtered), MTU: s.edgeMTU(p.MTU)}
 		}
 	}
 	if s.Handover {
 		sw.Handover = pipeline.Port{Number: layout.HandoverNumber, Screen: s.screen(s.HandoverFiltered)}
 	}
 	to, from := s.appliance()
-	sw.Waypoint.MTU = s.mtu(s.Ports[to].MTU)
+	sw.Waypoint.MTU = s.edgeMTU(s.Ports[to].MTU)
 	if !s.Appliance || s.Ports[from].Filtered {
 		sw.Waypoint.Filter = s.filter(layout.WaypointNumber, s.Waypoint, s.waypoint)
 	}

@@ -211,7 +211,7 @@ func (w *worker) account(news update, here *site, lacking map[string]bool, whole
 func (w *worker) conditionsOf(here *site, lacking map[string]bool) map[string]bool {
 	var all []segment.Condition
 	for part := range lacking {
-		if _, isRule := w.program.entries[part].item.(segment.Rule); isRule {
+		if _, isRule := w.program.entries[part].item.(segment.Rule); isRule || part == basePart {
 			all = append(all, segment.Condition{Kind: segment.TableFull})
 			break
 		}

@@ -100,6 +100,8 @@ type Layout struct {
 	Userspace bool
 	// TwoTags says that it reads two VLAN tags of a frame, and not one as by default.
 	TwoTags bool
+	// Offloads says that in user space it takes TCP's large packets uncut.
+	Offloads bool
 	// Operator is the name of the operator's bridge, and OperatorsPorts has the names of its ports.
 	Operator       string
 	OperatorsPorts map[openflow.PortNumber]string

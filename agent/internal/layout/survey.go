@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -89,6 +90,7 @@ func (s *survey) layout() Layout {
 	if limit, err := strconv.Atoi(s.root.OtherConfig["vlan-limit"]); err == nil {
 		l.TwoTags = limit != 1
 	}
+	l.Offloads = strings.EqualFold(s.root.OtherConfig["userspace-tso-enable"], "true")
 	l.LastZone, l.Operator, l.OperatorsPorts = s.record.LastZone, s.record.Operator, map[openflow.PortNumber]string{}
 	l.Bridges = make(map[string]string, len(s.interfaces))
 	for name, i := range s.interfaces {

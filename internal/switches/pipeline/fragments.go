@@ -40,10 +40,9 @@ func firstOf(version uint16, protocol uint8) match {
 	return part(version, openflow.FirstFragment).With(openflow.Exactly(openflow.IPProtocol, protocol))
 }
 
-// notIPFlows do something with every frame that has no IP packet, and none of some other types.
-func notIPFlows(s Stage, nor []uint64, do ...openflow.Action) (flows []openflow.Flow) {
-	types := append([]uint64{uint64(openflow.TypeIPv4), uint64(openflow.TypeIPv6)}, nor...)
-	for _, other := range allBut(ethType, slices.Sorted(slices.Values(types))...) {
+// notIPFlows do something with every frame that has no IP packet.
+func notIPFlows(s Stage, do ...openflow.Action) (flows []openflow.Flow) {
+	for _, other := range allBut(ethType, uint64(openflow.TypeIPv4), uint64(openflow.TypeIPv6)) {
 		flows = append(flows, s.permit(match{other}, do...))
 	}
 	return flows
@@ -61,9 +60,12 @@ func leaveMarked(asSeen uint64) actions {
 // inspectFlows hand a filter only what its rules on ports can judge. A first fragment that is cut short shows the port 0,
 // and a packet that is shorter than its IP headers say shows no protocol, and may not even show that it is a fragment.
 func inspectFlows() []openflow.Flow {
-	flows := notIPFlows(Inspect, wrappers, leaveByOutPort()...)
+	flows := notIPFlows(Inspect, Wrapped.next())
+	for _, other := range allBut(ethType, wrappers...) {
+		flows = append(flows, Wrapped.permit(match{other}, leaveByOutPort()...))
+	}
 	for _, kind := range wrappers {
-		flows = append(flows, Inspect.permit(match{ethType.Is(kind)}, append(actions{wrapped.Load(1), waiting.Load(1)}, leaveByOutPort()...)...))
+		flows = append(flows, Wrapped.permit(match{ethType.Is(kind)}, append(actions{wrapped.Load(1), waiting.Load(1)}, leaveByOutPort()...)...))
 	}
 	for _, notZero := range allBut(shown, 0) {
 		flows = append(flows, Visible.permit(match{notZero}, leaveByOutPort()...))
@@ -107,7 +109,7 @@ func protocolFlows(kernel bool) (flows []openflow.Flow) {
 
 // judgedFlows take back what a filter has passed, but for a first fragment whose ports it has not seen.
 func judgedFlows() []openflow.Flow {
-	flows := notIPFlows(Judged, nil, Claim.next())
+	flows := notIPFlows(Judged, Claim.next())
 	take := func(version uint16, m match) {
 		flows = append(flows, Judged.permit(m.With(ethType.Is(uint64(version))), Claim.next()))
 	}

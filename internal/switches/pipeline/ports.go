@@ -54,8 +54,8 @@ func (l Link) flows() []openflow.Flow {
 	var flows []openflow.Flow
 	if l.Twin != 0 {
 		admit.Actions, flows = sortFor(l.Twin), []openflow.Flow{
-			Admit.permit(match{from(l.Twin), openflow.InVLAN(0)}, append(l.MTU.measure(false), sortFor(l.Number)...)...),
-			Admit.permit(match{from(l.Twin), anyTag}, append(l.MTU.measure(true), sortFor(l.Number)...)...),
+			Admit.permit(match{from(l.Twin), openflow.InVLAN(0)}, append(l.TwinMTU.measure(false), sortFor(l.Number)...)...),
+			Admit.permit(match{from(l.Twin), anyTag}, append(l.TwinMTU.measure(true), sortFor(l.Number)...)...),
 		}
 	}
 	if len(l.Note) > 0 {

@@ -107,7 +107,8 @@ func (d *dice) state() Switch {
 		sw.Waypoint.FromAppliance = oneOf(d, sw.Waypoint.ToAppliance, d.port())
 	}
 	for i := range 5 {
-		sw.Links[fmt.Sprint("l", i)] = Link{Number: d.port(), Admit: some(d, 3, d.token), Stamp: d.token(), Health: oneOf(d, Watched, Watched, Up, Down), Twin: d.portOrNone(), MTU: oneOf[MTU](d, 0, LinkMTU)}
+		mtu := oneOf[MTU](d, 0, LinkMTU)
+		sw.Links[fmt.Sprint("l", i)] = Link{Number: d.port(), Admit: some(d, 3, d.token), Stamp: d.token(), Health: oneOf(d, Watched, Watched, Up, Down), Twin: d.portOrNone(), MTU: mtu, TwinMTU: mtu}
 		sw.Adjacencies[d.adjacency()] = some(d, 4, linkName)
 	}
 	for i := range 3 {

@@ -29,6 +29,7 @@ const (
 	Bare
 	Mask
 	Spare
+	Wrapped
 )
 
 // Stages has the name and the job of every table, by its number.
@@ -55,6 +56,7 @@ var Stages = [...]struct{ Name, Job string }{
 	Bare:     {"Bare", "Takes a priority tag off a line's frame that is bound for an appliance, and drops one that has another tag behind that."},
 	Mask:     {"Mask", "Scrambles the addresses of a line's frame for an appliance, and restores them when it is back."},
 	Spare:    {"Spare", "Gives a line's tagged frame a spare tag, so that the kernel's datapath can put a leg's header before it."},
+	Wrapped:  {"Wrapped", "Hands a line's frame with no IP packet to a filter, and marks it if one may lie behind its type."},
 }
 
 func (s Stage) String() string { return Stages[s].Name }

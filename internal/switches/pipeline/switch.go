@@ -51,7 +51,8 @@ type Link struct {
 	Twin openflow.PortNumber
 	// Note is kept with the link's flow in [Admit], for the agent's next run.
 	Note []byte
-	MTU  MTU
+	// MTU is for services' frames, and TwinMTU for the twin's.
+	MTU, TwinMTU MTU
 }
 
 // Token is a secret that the two ends of a link share.

@@ -228,7 +228,7 @@ func (s *node) link(port, neighbour string, in, out pipeline.Token) {
 	}
 	a := s.towards[neighbour]
 	s.Adjacencies[a] = append(s.Adjacencies[a], port)
-	s.Links[port] = pipeline.Link{Number: s.adopt(port, ""), Admit: []pipeline.Token{in}, Stamp: out, Note: []byte(neighbour), MTU: guardedMTU()}
+	s.Links[port] = pipeline.Link{Number: s.adopt(port, ""), Admit: []pipeline.Token{in}, Stamp: out, Note: []byte(neighbour), MTU: guardedMTU(), TwinMTU: guardedMTU()}
 	if neighbour != "stranger" {
 		s.ip = append(s.ip, port)
 	}
