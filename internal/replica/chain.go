@@ -24,8 +24,9 @@ const lookAhead = 4
 // applied is the state after a block.
 type applied struct {
 	view *view.View
-	// switches lists the block's reporters.
+	// switches lists the block's reporters, and writers its applications.
 	switches []ident.Switch
+	writers  []string
 	// parcels are what it was made from.
 	parcels []*derive.Parcel
 	// due is derive.Content.Due.
@@ -179,6 +180,7 @@ func (r *Replica) finalize(blocks []*node) {
 		c := Commit{Head: durable.Head{View: n.State.view, Header: n.Header, Certificate: n.Certificate}, Blocks: []*pb.Block{n.Block}, Switches: []ident.Switch{}}
 		if n.Header.Closing == 0 {
 			c.Switches = n.State.switches
+			r.home.Settle(n.State.writers)
 		}
 		r.publish(c)
 		derive.Retire(n.State.parcels)

@@ -84,7 +84,7 @@ func (d *draft) applyTo(parent content, parcels []*derive.Parcel) content {
 	made := d.derive(parent.State.view, parcels, h.Height, h.Time)
 	return content{
 		Entries: made.Entries, EntriesHash: made.Hash, Root: made.View.Root(), NextRoster: derive.NextRoster(made.View, h.Epoch),
-		Time: h.Time, State: applied{made.View, made.Switches, parcels, made.Due},
+		Time: h.Time, State: applied{made.View, made.Switches, made.Writers, parcels, made.Due},
 	}
 }
 

@@ -37,3 +37,24 @@ func TestAStolenApplicationKeySlowsNobodyElse(t *testing.T) {
 		t.Errorf("a report took %v, and a write %v; %d of %d were refused", s.slowest(), honest.Slowest, honest.Refused, honest.Saved)
 	}
 }
+
+// The second round comes after a rest, in which every home has known the application and been idle.
+func TestIdleHomesChargeForWhatOthersHaveCarried(t *testing.T) {
+	t.Parallel()
+	const rate, operations = 20, 40
+	s := stage(t, Config{Seed: 1}).boot()
+	s.Operators.Grant(rate)
+	s.await("the grant is saved", time.Second, func() bool { return !s.Operators.Busy() })
+	a := s.settle().Applications[0]
+	for range 2 {
+		a.Write(operations, false, func() []*Node { return s.Nodes[:1] })
+		s.await("the first write is saved", promise, a.Done)
+		s.settle()
+		a.Write(operations, false, s.Members)
+		if s.run(operations / rate * time.Second * 3 / 4); a.Done() {
+			t.Fatal("the second write has not waited for the rate")
+		}
+		s.await("the second write is saved", time.Second, a.Done)
+		s.run(5 * time.Second)
+	}
+}

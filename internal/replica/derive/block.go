@@ -18,6 +18,8 @@ type Content struct {
 	// Hash commits to the entries, and Switches lists their reporters, with repeats.
 	Hash     ident.Hash
 	Switches []ident.Switch
+	// Writers lists the applications that have writes in it, with repeats.
+	Writers []string
 	// Due is when the first of its changes of the plan runs out of the time that its reader gave it, or 0.
 	Due int64
 }
@@ -70,6 +72,8 @@ func apply(parent *view.View, parcels []*Parcel, height uint64, time int64) Cont
 		}
 		if c.Entries, s.ids = append(c.Entries, e.Raw), append(s.ids, e.ID); r != nil {
 			c.Switches = append(c.Switches, r.Switch)
+		} else if e.Write != nil {
+			c.Writers = append(c.Writers, e.Write.Application)
 		} else if until := handedInUntil(e); until != 0 && (c.Due == 0 || until < c.Due) {
 			c.Due = until
 		}

@@ -58,15 +58,31 @@ func (w *writer) search(number uint64) (int, bool) {
 	return slices.BinarySearchFunc(w.items, number, func(it item, number uint64) int { return cmp.Compare(it.Write.Number, number) })
 }
 
+// writerOf returns nil if the plan has no such application.
+func (h *Home) writerOf(name string) *writer {
+	w := h.writers.byName[name]
+	if w == nil {
+		if g := h.view.Plan().GrantNamed(name); g != nil {
+			w = &writer{id: g.ID, saved: h.view.Writer(g.ID), counted: h.counted - burst}
+			h.writers.byName[g.Name] = w
+		}
+	}
+	return w
+}
+
+// Settle comes before a Commit, and names the applications that have writes in its block, whoever carried them. Those writes are
+// then charged from now on. Otherwise all the time that this home has been idle would pay for them.
+func (h *Home) Settle(applications []string) {
+	for _, name := range slices.Compact(slices.Clone(applications)) {
+		if w := h.writerOf(name); w != nil {
+			h.account(w)
+		}
+	}
+}
+
 // submitWrite takes a write that has been screened.
 func (h *Home) submitWrite(it item) error {
-	all := &h.writers
-	w := all.byName[it.Write.Application]
-	if w == nil {
-		g := h.view.Plan().GrantNamed(it.Write.Application)
-		w = &writer{id: g.ID, saved: h.view.Writer(g.ID), counted: h.counted - burst}
-		all.byName[g.Name] = w
-	}
+	all, w := &h.writers, h.writerOf(it.Write.Application)
 	if len(w.items) == 0 {
 		h.account(w)
 	}
