@@ -20,6 +20,9 @@ type order struct {
 	// The head has been short of the height awaited since awaitedAt.
 	awaited   uint64
 	awaitedAt time.Duration
+	// declineUntil is when the controller takes a move to later rules again. Peers that do not know those have not seen the move fail,
+	// and go on putting its batch back. So for a while it makes the blocks that they make.
+	declineUntil time.Duration
 	// passed lists the controller's own final batches until the head has come that far.
 	passed []lanes.Passed[*derive.Parcel]
 }
@@ -40,6 +43,7 @@ func (r *Replica) beginTerm() {
 	}
 	if r.monitor.givesUpChange() { // Any of the batches that would be put back may have it.
 		r.lanes, r.order.passed, r.out.DroppedChange = nil, nil, true
+		r.order.declineUntil, r.chain.checker.Declines = r.awake+4*r.limits.Promise, true
 		r.home.DropChanges()
 		r.home.Restart()
 	}

@@ -226,6 +226,7 @@ func (r *Replica) beat() {
 	r.lanes.Retry(r.awake, r.peers.lags)
 	r.catchingUp.follower.SetLags(r.peers.lags, r.limits.Pulse)
 	r.home.Sweep(r.awake)
+	r.chain.checker.Declines = r.awake < r.order.declineUntil
 	r.monitor.repeat, r.chain.sweep = true, true
 	r.status.Peers = r.peers.describe()
 }

@@ -125,26 +125,29 @@ func TestNoMixOfReleasesForksTheLog(t *testing.T) {
 }
 
 // More than f go back to the last release just as the move is handed in, so no block with it can be certified.
-func TestAMoveThatTooManyCannotFollowIsGivenUp(t *testing.T) {
+// Those go on putting its batch back, and in a quiet network nothing else takes its place.
+func TestAMoveThatTooManyCannotFollowIsGivenUpOnce(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{0, 4} {
+	for seed := range uint64(7) {
 		s := stage(t, Config{Seed: seed, Rules: lastRelease}).boot()
 		nodes := slices.Concat(s.Nodes[seed:], s.Nodes[:seed])
-		upgraded := nodes[:4]
+		upgraded, givenUp := nodes[:4], 0
 		s.install(thisRelease, upgraded...)
-		s.install(lastRelease, nodes[len(upgraded):]...)
+		s.install(lastRelease, nodes[4:]...)
+		upgraded[0].Watch = func(e *replica.Effects) {
+			if e.DroppedChange {
+				givenUp++
+			}
+		}
 		move := must.Get(s.Cluster.Sign(s.Oracle.Top.View.Plan(), &pb.PlanEdit{Rules: uint32(thisRelease)}))
 		s.Operators.rules = thisRelease
-		stop := s.Load(20)
 		each(upgraded, func(n *Node) { n.Deliver(replica.Submitted{Entry: must.Get(evidence.Parse(move.Entry()))}) })
-		s.run(7 * time.Second)
-		stop()
-		s.await("the backlog is saved", time.Second, s.Saved)
-		term := s.Oracle.Top.Header.Term
-		s.run(time.Second)
-		s.save(promise)
-		if s.wantTerm(term); s.finalized() {
-			t.Fatal("the rules have moved")
+		if s.run(6 * time.Second); givenUp != 1 || s.finalized() {
+			t.Fatalf("seed %d: it is given up %d times, and the rules are %d", seed, givenUp, s.Oracle.Top.View.Rules())
 		}
+		s.save(promise)
+		s.install(thisRelease, nodes[4:]...)
+		s.finalize()
+		s.await("the rules move once all can", time.Second, s.finalized)
 	}
 }

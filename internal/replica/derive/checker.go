@@ -26,6 +26,8 @@ type Views interface {
 type Checker struct {
 	// Rules are the latest that a change may name. They start as the current ones.
 	Rules evidence.Rules
+	// Declines has every change to later rules left out of peers' batches, as a controller that does not know them leaves it out.
+	Declines bool
 
 	views            Views
 	memo             *view.Memo
@@ -84,6 +86,7 @@ type Job struct {
 	head        *view.View
 	memo        *view.Memo
 	rules       evidence.Rules
+	declines    bool
 	inspections []inspection
 	length      evidence.Work
 	counted     bool
@@ -111,7 +114,7 @@ func (c *Checker) Next(all bool) *Job {
 	if free <= 0 || c.waiting == 0 || c.waiting < minJob && !all {
 		return nil
 	}
-	j, limit := &Job{head: c.views.Head(), memo: c.memo, rules: c.Rules, counted: true}, min(max(c.waiting/evidence.Work(free), minJob), lanes.BatchLength)
+	j, limit := &Job{head: c.views.Head(), memo: c.memo, rules: c.Rules, declines: c.Declines, counted: true}, min(max(c.waiting/evidence.Work(free), minJob), lanes.BatchLength)
 	for _, queue := range []*[]*Parcel{&c.urgent, &c.rest} {
 		for ; len(*queue) > 0 && j.length < limit; *queue = (*queue)[1:] {
 			p := (*queue)[0]
@@ -142,7 +145,7 @@ func (c *Checker) Finish(parcels []*Parcel) *Job {
 	if left >= minJob {
 		return nil
 	}
-	j := &Job{head: c.views.Head(), memo: c.memo, rules: c.Rules, reads: parcels}
+	j := &Job{head: c.views.Head(), memo: c.memo, rules: c.Rules, declines: c.Declines, reads: parcels}
 	for _, p := range parcels {
 		p.readers++
 		c.take(j, p)
@@ -182,7 +185,7 @@ func (j *Job) Run() {
 		}
 		var later []*evidence.Entry
 		for k, err := range verdicts[:len(in.entries)] {
-			if e := in.entries[k]; e.Kind == evidence.KindChange && j.namesLaterRules(e, err) {
+			if e := in.entries[k]; e.Kind == evidence.KindChange && j.namesLaterRules(e, err, j.declines && in.Batch != nil) {
 				later = append(later, e)
 			} else if err != nil {
 				in.refute(j.head, k, err)
@@ -195,14 +198,14 @@ func (j *Job) Run() {
 	}
 }
 
-// namesLaterRules reports whether the operators have signed a change to rules that the controller does not know. It can
-// make no block with that, but an upgraded peer is right to send it.
-func (j *Job) namesLaterRules(change *evidence.Entry, verdict error) bool {
+// namesLaterRules reports whether the operators have signed a change to rules that the controller does not know, or declines. It
+// makes no block with that, but an upgraded peer is right to send it.
+func (j *Job) namesLaterRules(change *evidence.Entry, verdict error, declined bool) bool {
 	if verdict != nil {
 		return errors.As(verdict, new(evidence.TooOldError))
 	}
 	next, err := j.head.Plan().Apply(change.Body)
-	return err == nil && next.Rules() > j.rules
+	return err == nil && (next.Rules() > j.rules || declined && next.Rules() > j.head.Plan().Rules())
 }
 
 // Verified yields the batches in which a job that has run found no bad signature.
