@@ -257,6 +257,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Trials and reviews
 
+- [trial-of-the-upgrade-to-rules-5](trial-of-the-upgrade-to-rules-5.md): The upgrade and its way back, on full links and with packets.
+- [trial-of-the-filters-and-ports](trial-of-the-filters-and-ports.md): Filters, holds and ports, also on the kernel's datapath.
 - [trial-of-the-clients-record](trial-of-the-clients-record.md): Three writers on one key through outages of minutes, with a checker of its own.
 - [contradictions-settled](contradictions-settled.md): What holds, where two documents disagreed.
 - [trial-of-room-and-archives](trial-of-room-and-archives.md): The fixes of placement, archives and outages, tried by a new tester.
