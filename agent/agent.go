@@ -123,6 +123,7 @@ func (a *Agent) run(ctx context.Context) {
 	config.Fences = fences(a.config.Installer)
 	_, config.Installs = a.config.Installer.(Chooser)
 	_, config.Numbers = a.config.Installer.(SegmentRouter)
+	_, config.Echoes = a.config.Installer.(Echoer)
 	if driver, ok := a.config.Installer.(TokenFencer); ok {
 		config.Tokens, config.Gates = true, driver.Gates()
 	}

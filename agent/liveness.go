@@ -6,6 +6,14 @@ import (
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
 
+// Echoer is a [TokenFencer] that calls [Agent.Echoed] whenever it may. The links to a neighbour whose agent restarts then
+// stay up only while that switch answers. With any other driver, one that fails meanwhile is found only after 10 s.
+type Echoer interface {
+	TokenFencer
+	// AsksForEchoes is never called.
+	AsksForEchoes()
+}
+
 // Echoed tells that the switch at the far end of a [Gate] has just shown, by itself, that it holds both tokens. If a
 // [TokenFencer] calls it once for each keep-alive that is missed, the gate stays open while the neighbour's agent is
 // dead. The link is reported down all the same, so it gets no new paths. Those that cross it go on carrying, until the controllers

@@ -27,7 +27,7 @@ type Conditions struct {
 
 // Fault is something at a switch that may lose services' packets.
 type Fault struct {
-	// Kind is gate_shut, no_room, port_missing, port_dark, appliance_cut_off, filter_lost, foreign_flows, table_full, no_agent or host_open.
+	// Kind is gate_shut, no_room, port_missing, port_dark, appliance_cut_off, filter_lost, foreign_flows, table_full, no_agent, host_open or held.
 	Kind string `json:"kind"`
 	// Port is empty for the whole switch, or for its hand-over.
 	Port string `json:"port,omitempty"`

@@ -190,11 +190,11 @@ groups:
           summary: Switches that take no orders still have rules that the plan forbids, such as a path round a waypoint.
           description: "`cairnctl service status` and `cairnctl audit` name them. Start their agents, or unplug and revoke them."
       - alert: CairnServicesDown
-        expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_services{job="cairn", state="down"})) > 0
+        expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_services{job="cairn", state=~"down|unheard"})) > 0
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} services carry no traffic."
+          summary: "{{ $value }} services carry no traffic, or no switch vouches that they do."
           description: "`cairnctl service status` says which, and where each is broken. One that lacks only its customer's port is not counted."
       - alert: CairnUpgradeNotFinalized
         expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_services{job="cairn", state="unknown"})) > 0

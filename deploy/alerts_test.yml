@@ -188,6 +188,18 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="CairnOverbooked", alertstate="firing", severity="ticket"}', value: 1}
 
+  - name: services for which no switch vouches page, and blame no upgrade
+    interval: 1m
+    input_series:
+      - {series: 'cairn_services{job="cairn", instance="c1", state="unheard"}', values: 2x15}
+      - {series: 'cairn_services{job="cairn", instance="c2", state="unheard"}', values: 2x15}
+      - {series: 'cairn_services{job="cairn", instance="c3", state="unheard"}', values: 0x15}
+    promql_expr_test:
+      - expr: ALERTS{alertname=~"CairnServices.*|CairnUpgrade.*"}
+        eval_time: 13m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="CairnServicesDown", alertstate="firing", severity="page"}', value: 1}
+
   - name: an upgrade that is not finalized raises its own alert, which a liar cannot invent, and calls no service down
     interval: 1m
     input_series:

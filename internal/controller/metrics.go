@@ -60,7 +60,7 @@ func (c servicesCollector) Collect(out chan<- prometheus.Metric) {
 		gauge(prometheus.Labels{"kind": kind}, "cairn_switch_faults", "Faults that switches report of themselves, by kind.", float64(count))
 	}
 	for state, count := range counts.ByState() {
-		gauge(prometheus.Labels{"state": state}, "cairn_services", "Services, by what their reported rules do: protected, spur, unprotected, down, unknown, or port_down if only a customer's port is dark.", float64(count))
+		gauge(prometheus.Labels{"state": state}, "cairn_services", "Services, by what their reported rules do: protected, spur, unprotected, down, port_down if only a customer's port is dark, unheard if no switch vouches for them, or unknown until an upgrade is finalized.", float64(count))
 	}
 }
 

@@ -120,6 +120,7 @@ var _ interface {
 	agent.Driver
 	agent.SegmentRouter
 	agent.Rememberer
+	agent.Echoer
 	agent.Prober
 } = driver{}
 

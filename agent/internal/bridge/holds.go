@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/netip"
@@ -95,9 +96,10 @@ func mayHandOver(a *pb.Action) bool {
 	return a.GetOutput() == layout.FarHandover || text != "" && !slices.ContainsFunc(stayingActions, func(s string) bool { return strings.HasPrefix(text, s) })
 }
 
-// holds returns the changes that leave the operator's bridge with those that it needs.
-func (h *handed) holds(flows []openflow.Flow, names describe.Names) (changes []openflow.Change) {
+// holds returns the changes that leave the operator's bridge with those that it needs, and the prefixes that those drop.
+func (h *handed) holds(flows []openflow.Flow, names describe.Names) (changes []openflow.Change, held map[netip.Prefix]bool) {
 	handing, routed := destinations{}, destinations{}
+	held = map[netip.Prefix]bool{}
 	have, operators := map[string]openflow.Flow{}, map[string]bool{}
 	for _, f := range flows {
 		if f.Cookie == holdCookie {
@@ -120,6 +122,7 @@ func (h *handed) holds(flows []openflow.Flow, names describe.Names) (changes []o
 		if handing.overlap(p) || !routed.overlap(p) {
 			continue
 		}
+		held[p] = true
 		for _, f := range h.holdsOf(p, names) {
 			if key := f.Key(); !have[key].Equal(f) && !operators[key] {
 				changes = append(changes, openflow.Change{Flow: f})
@@ -130,7 +133,7 @@ func (h *handed) holds(flows []openflow.Flow, names describe.Names) (changes []o
 	for _, f := range have {
 		changes = append(changes, openflow.Change{Flow: f, Remove: true})
 	}
-	return changes
+	return changes, held
 }
 
 // holdsOf returns one for all ports. But if another service delivers such packets here, it returns one for each port but the hand-over.
@@ -153,6 +156,16 @@ type holder struct {
 	// handed is replaced, never changed. It is nil until the rules are known.
 	handed atomic.Pointer[handed]
 	due    chan struct{}
+	// held has the prefixes that are dropped. It is replaced too.
+	held atomic.Pointer[map[netip.Prefix]bool]
+}
+
+// conditions tells the view of those, so that their services do not count as carrying.
+func (h *holder) conditions() (all []segment.Condition) {
+	for p := range *cmp.Or(h.held.Load(), new(map[netip.Prefix]bool)) {
+		all = append(all, segment.Condition{Kind: segment.Held, Port: p.String()})
+	}
+	return all
 }
 
 func (h *holder) set(now *handed) {
@@ -180,7 +193,10 @@ func (w *worker) keepHolds(ctx context.Context) error {
 		if noneLeft = false; !listed {
 			continue
 		}
-		changes := h.holds(flows, names)
+		changes, held := h.holds(flows, names)
+		if was := w.holder.held.Swap(&held); !maps.Equal(*cmp.Or(was, new(map[netip.Prefix]bool)), held) {
+			wake.Signal(w.due)
+		}
 		if noneLeft = len(h.policed)+len(changes) == 0; len(changes) > 0 {
 			if added := slices.IndexFunc(changes, func(c openflow.Change) bool { return !c.Remove }); added >= 0 {
 				w.complaints.held.Do(func() {

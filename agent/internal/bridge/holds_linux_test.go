@@ -58,7 +58,7 @@ func TestAHoldIsOnlyForPacketsThatWouldGoRoundAWaypoint(t *testing.T) {
 		for _, r := range c.rules {
 			h.count(&r, +1)
 		}
-		if got := h.holds(c.flows, names); len(got) != c.holds {
+		if got, held := h.holds(c.flows, names); len(got) != c.holds || held[prefix] != (c.holds > 0) {
 			t.Errorf("%s: the changes are %v", name, got)
 		}
 	}
@@ -76,7 +76,9 @@ func TestAServiceWhoseHandOverIsLostIsHeldUntilThatIsBack(t *testing.T) {
 		t.Helper()
 		s.until(func() bool {
 			flows, names, _ := s.worker.operator.watches[0].Listed()
-			return strings.Count(must.Get(s.bridge.Flows(t.Context(), "dump-flows br0")), "0xca13") == want && s.worker.holder.handed.Load().holds(flows, names) == nil
+			changes, _ := s.worker.holder.handed.Load().holds(flows, names)
+			reported := s.worker.report.has(segment.Condition{Kind: segment.Held, Port: "fd02::/64"}.Entry().Key)
+			return strings.Count(must.Get(s.bridge.Flows(t.Context(), "dump-flows br0")), "0xca13") == want && changes == nil && reported == (want > 0)
 		})
 	}
 	must.Pass(t, s.bridge.AddFlow(t.Context(), "priority=1,actions=local"))

@@ -132,6 +132,9 @@ func (ps *ports) Gates() (gates []agent.Gate) {
 	return gates
 }
 
+// AsksForEchoes implements agent.Echoer.
+func (*ports) AsksForEchoes() {}
+
 // Remember implements agent.Rememberer.
 func (ps *ports) Remember(shut []agent.Gate) {
 	ps.mu.Lock()

@@ -209,7 +209,7 @@ func (w *worker) account(news update, here *site, lacking map[string]bool, whole
 
 // conditionsOf returns their keys.
 func (w *worker) conditionsOf(here *site, lacking map[string]bool) map[string]bool {
-	var all []segment.Condition
+	all := w.holder.conditions()
 	for part := range lacking {
 		if _, isRule := w.program.entries[part].item.(segment.Rule); isRule || part == basePart {
 			all = append(all, segment.Condition{Kind: segment.TableFull})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/process/opaque"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/storage/replace"
@@ -201,7 +202,7 @@ func allServices(c call) ([]*client.ServiceStatus, error) {
 }
 
 func writePaths(c call, file string, services []*client.ServiceStatus) error {
-	if len(services) > 0 && services[0].State == "unknown" {
+	if len(services) > 0 && services[0].Reason == fabric.NotFinalized.Name() {
 		_, _ = fmt.Fprintf(c.progress, "warning: %s has no paths, since the upgrade is not finalized\n", pathsFile)
 	}
 	return netfile.WriteTable(file, []string{"name", "path"}, func(t *netfile.TableWriter) {

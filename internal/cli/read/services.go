@@ -46,10 +46,11 @@ func (a app) serviceStatus() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
+		unfinalized := len(s.Listed) > 0 && s.Listed[len(s.Listed)-1].Reason == fabric.NotFinalized.Name()
 		if *limit == 0 {
 			s.Listed, s.Unlisted = nil, s.Unlisted+uint32(len(s.Listed))
 		}
-		return servicesReport{tagOf(asOf), s.Services, s.Carrying, s.Protected, s.Unprotected, s.Spurs, s.Down, s.Breaches, s.Unknown, messages(s.Listed), s.Unlisted, unfiltered}, nil
+		return servicesReport{tagOf(asOf), s.Services, s.Carrying, s.Protected, s.Unprotected, s.Spurs, s.Down, s.Breaches, s.Unknown, messages(s.Listed), s.Unlisted, unfiltered, unfinalized}, nil
 	})
 }
 
@@ -67,15 +68,21 @@ type servicesReport struct {
 	Unlisted    uint32                           `json:"unlisted"`
 	// Unfiltered has the waypoints that have lost a filter.
 	Unfiltered []string `json:"unfiltered_waypoints,omitempty"`
+
+	unfinalized bool
 }
 
 func (r servicesReport) print(p *printer) {
 	r.tag.print(p)
-	if r.Unknown > 0 {
+	if r.unfinalized {
 		p.line("services %d: %v", r.Services, fabric.NotFinalized)
 		return
 	}
-	p.line("services %d: carrying %d, down %d", r.Services, r.Carrying, r.Down)
+	counts := fmt.Sprintf("services %d: carrying %d, down %d", r.Services, r.Carrying, r.Down)
+	if r.Unknown > 0 {
+		counts += fmt.Sprint(", unknown ", r.Unknown)
+	}
+	p.line("%s", counts)
 	if r.Carrying > 0 {
 		p.line("of those carrying: protected %d, unprotected %d, on spurs %d", r.Protected, r.Unprotected, r.Spurs)
 	}

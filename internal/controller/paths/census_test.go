@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/controller/paths"
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/query/census"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
@@ -34,6 +35,8 @@ func TestAMovingCensusAnswersAsANewOne(t *testing.T) {
 				return
 			}
 			f, fresh := fabric.New(v), census.New()
+			f.Load(cores.Spread, nil)
+			f.Listen(new(fabric.News))
 			for _, q := range []*pb.ServicesQuestion{{}, {All: true}, {Application: "one"}, {Application: "two"}} {
 				got, want := must(moving.Take(t.Context(), v, q)), must(fresh.Take(t.Context(), v, q))
 				if !proto.Equal(got, want) {
@@ -53,7 +56,7 @@ func TestAMovingCensusAnswersAsANewOne(t *testing.T) {
 					}
 					s, _ := v.Service(owner, listed.Name)
 					status := f.Status(&s)
-					if states[listed.State]++; (status.State == fabric.Stopped) != slices.Contains([]string{"down", "breach"}, listed.State) ||
+					if states[listed.State]++; (status.State == fabric.Stopped) != slices.Contains([]string{"down", "breach", "unknown"}, listed.State) ||
 						q.Application != "" && len(status.Path) != len(listed.Path) {
 						t.Fatalf("-paths.seed %d, version %d: the census says %v, and the fabric %+v", seed, v.Version(), listed, status)
 					}

@@ -62,13 +62,13 @@ func TestALinkWhoseParallelInAnotherDuctIsDownIsNoSpur(t *testing.T) {
 
 func TestABackupInUseNeedsAsMuchWitnessAsAPath(t *testing.T) {
 	for want, befall := range map[string]func(oneHop){
-		"down unheard s2:c": func(n oneHop) {
+		"unknown unheard s2:c": func(n oneHop) {
 			for range 100 {
 				n.Pass(fact.Heartbeat(0))
 				n.Commit(n.S[0].Report(), n.S[1].Report())
 			}
 		},
-		"down not_back s3:": func(n oneHop) { n.Rekey(n.S[3]) },
+		"unknown not_back s3:": func(n oneHop) { n.Rekey(n.S[3]) },
 	} {
 		n := newOneHop(t, wire("s0", "s1", "a", ""), wire("s0", "s2", "b", ""), wire("s2", "s3", "c", ""), wire("s3", "s1", "d", ""))
 		backup := segment.Backup{Failed: n.hop(0, "a"), Hops: segment.Hops{n.hop(0, "b"), n.hop(2, "c"), n.hop(3, "d")}}

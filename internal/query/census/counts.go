@@ -13,13 +13,15 @@ const (
 	down
 	// dark is down for want of nothing but a customer's port.
 	dark
+	// unheard is unknown for want of the switches' word, and unknown itself for want of a finalized upgrade.
+	unheard
 	unknown
 	unprotected
 	spur
 	protected
 )
 
-var gradeNames = [...]string{"breach", "down", "down", "unknown", "unprotected", "spur", "protected"}
+var gradeNames = [...]string{"breach", "down", "down", "unknown", "unknown", "unprotected", "spur", "protected"}
 
 func gradeOf(f fabric.Finding, breaches bool) grade {
 	switch {
@@ -27,6 +29,8 @@ func gradeOf(f fabric.Finding, breaches bool) grade {
 		return breach
 	case f.Why == fabric.NotFinalized:
 		return unknown
+	case f.Why.Uncertain():
+		return unheard
 	case f.Why == fabric.PortDown && f.Port != "":
 		return dark
 	case f.State == fabric.Stopped:
@@ -41,8 +45,8 @@ func gradeOf(f fabric.Finding, breaches bool) grade {
 
 // Counts says how many services are in each state.
 type Counts struct {
-	// Down includes Breaches and Dark.
-	Services, Breaches, Dark, Down, Unknown, Unprotected, Spurs, Protected int
+	// Down includes Breaches and Dark, and Unknown includes Unheard.
+	Services, Breaches, Dark, Down, Unheard, Unknown, Unprotected, Spurs, Protected int
 	// Overbooked counts the links over which services send more bandwidth than the capacity.
 	Overbooked int
 	// Version is the one that was counted.
@@ -53,14 +57,20 @@ type Counts struct {
 
 // ByState counts each service once. One that is in breach is down, as it has no lawful path.
 func (c Counts) ByState() map[string]int {
-	return map[string]int{gradeNames[down]: c.Down - c.Dark, fabric.PortDown.Name(): c.Dark, gradeNames[unknown]: c.Unknown, gradeNames[unprotected]: c.Unprotected, gradeNames[spur]: c.Spurs, gradeNames[protected]: c.Protected}
+	return map[string]int{
+		gradeNames[down]: c.Down - c.Dark, fabric.PortDown.Name(): c.Dark,
+		gradeNames[unknown]: c.Unknown - c.Unheard, fabric.Unheard.Name(): c.Unheard,
+		gradeNames[unprotected]: c.Unprotected, gradeNames[spur]: c.Spurs, gradeNames[protected]: c.Protected,
+	}
 }
 
 func (c *Counts) add(g grade, n int) {
 	c.Services += n
-	*[...]*int{breach: &c.Breaches, down: &c.Down, dark: &c.Dark, unknown: &c.Unknown, unprotected: &c.Unprotected, spur: &c.Spurs, protected: &c.Protected}[g] += n
+	*[...]*int{breach: &c.Breaches, down: &c.Down, dark: &c.Dark, unheard: &c.Unheard, unknown: &c.Unknown, unprotected: &c.Unprotected, spur: &c.Spurs, protected: &c.Protected}[g] += n
 	if g == breach || g == dark {
 		c.Down += n
+	} else if g == unheard {
+		c.Unknown += n
 	}
 }
 

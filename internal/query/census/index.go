@@ -64,6 +64,7 @@ func newIndex(v *view.View, services iter.Seq[plan.Service], count int) *index {
 	likely := min(2*count, 2*v.Plan().NumLinks())
 	x.turns = turns{all: make([]turn, 0, likely), ids: make(map[fabric.Crossing]turnID, likely)}
 	x.Load(cores.Spread, nil)
+	x.Listen(new(fabric.News))
 	x.noteStates()
 	for s := range services {
 		x.add(s)
@@ -78,6 +79,7 @@ func (x *index) reaches(v *view.View) bool { return v.Rules() == x.View().Rules(
 func (x *index) advance(v *view.View, changes iter.Seq2[plan.Service, plan.Service]) {
 	old := x.View()
 	news := x.Advance(v, cores.Spread)
+	x.Listen(&news)
 	var added []plan.Service
 	for was, is := range changes {
 		if was.Name != "" {

@@ -46,7 +46,7 @@ func decodeCondition(e merkle.Entry) (_ ident.Switch, _ segment.Condition, ok bo
 var FaultNames = map[segment.ConditionKind]string{
 	segment.GateShut: "gate_shut", segment.NoRoom: "no_room", segment.PortMissing: "port_missing", segment.PortDark: "port_dark",
 	segment.ApplianceCutOff: "appliance_cut_off", segment.FilterLost: "filter_lost", segment.ForeignFlows: "foreign_flows", segment.TableFull: "table_full",
-	segment.NoAgent: "no_agent", segment.HostOpen: "host_open",
+	segment.NoAgent: "no_agent", segment.HostOpen: "host_open", segment.Held: "held",
 }
 
 // CountFaults counts those of a whole version by the name of their kind, and has every kind. It leaves out what revoked switches

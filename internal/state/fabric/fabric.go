@@ -35,6 +35,8 @@ type Fabric struct {
 	// ports and names are nil until it is loaded.
 	ports *ports
 	names []uint64
+	// silence is zero unless it listens.
+	silence silence
 	// policies has a policy for each pair of regions that has been asked about.
 	policies *sync.Map
 	// spurs says, of each pair of neighbours that has been asked about, whether their links can have no backup.

@@ -25,7 +25,7 @@ func (f *Fabric) Outcome(x Crossing) Outcome {
 	wire := f.plan.Link(links[0]).From(x.Switch)
 	switch o.Way {
 	case Direct:
-		f.blameSilence(&o.Finding, x.Switch, segment.Hops{x.Hop})
+		o.add(f.doubt(x.Switch, segment.Hops{x.Hop}))
 		if _, state, _ := f.Hop(x.Switch, x.Hop); state == Unattended && f.Has(x.Switch, segment.NoAgent, wire.Port) {
 			o.add(Finding{Carrying, NoAgent, x.Switch, wire.Port})
 		} else if state == Unattended {
@@ -35,9 +35,12 @@ func (f *Fabric) Outcome(x Crossing) Outcome {
 		}
 	case RoundLink, RoundSwitch:
 		_, backup := f.Backup(x)
-		f.blameSilence(&o.Finding, x.Switch, backup)
+		o.add(f.doubt(x.Switch, backup))
 		o.add(Finding{Carrying, OnBackup, x.Switch, wire.Port})
 	case Cut:
+		if f.skipsLostHop(x) {
+			o.stop(Untraced, x.Switch, wire.Port)
+		}
 		o.stop(LinkDown, x.Switch, wire.Port)
 	case Lost:
 		for _, id := range f.Members(x.Switch, x.Hop) {
@@ -48,17 +51,15 @@ func (f *Fabric) Outcome(x Crossing) Outcome {
 	return o
 }
 
-// blameSilence says where nobody vouches for some hops that seem to carry.
-func (f *Fabric) blameSilence(found *Finding, at ident.Switch, hops segment.Hops) {
-	for _, a := range hops {
-		peer, _, _ := f.Hop(at, a)
-		if f.Absent(at) && f.Absent(peer) {
-			found.stop(Unheard, at, f.plan.Link(f.Links(at, a)[0]).From(at).Port)
-		} else if f.Restored(peer) {
-			found.stop(NotBack, peer, "")
-		}
-		at = peer
+// skipsLostHop reports whether a backup takes a crossing's packets round a next hop that has left the plan. The rest of their header cannot be followed.
+func (f *Fabric) skipsLostHop(x Crossing) bool {
+	_, known := f.Target(x)
+	backup := f.OwnBackup(x)
+	if known || backup == nil {
+		return false
 	}
+	_, state := f.Travel(x.Switch, backup)
+	return state.Carries()
 }
 
 // Witnesses appends a link for a crossing's hop, and then one for each of its backup's. The first link of a bundle stands for all.
@@ -106,16 +107,20 @@ func (f *Fabric) blameLink(found *Finding, from ident.Switch, id uint32) {
 func (f *Fabric) exposure(x Crossing, peer ident.Switch) Reason {
 	members := f.Members(x.Switch, x.Hop)
 	ready := f.Standby(x).Carries()
-	if _, backup := f.Backup(x); ready && !f.sharesRisk(x.Switch, backup, members) {
+	_, backup := f.Backup(x)
+	doubted := ready && f.doubt(x.Switch, backup) != flawless
+	if ready && !doubted && !f.sharesRisk(x.Switch, backup, members) {
 		return None
 	}
 	// Parallel links in different ducts back each other up.
 	if len(members) > 1 && slices.ContainsFunc(members, func(id uint32) bool {
-		return f.LinkState(id).Carries() && !f.sharesRisk(x.Switch, segment.Hops{x.Hop}, []uint32{id})
+		return f.witnessed(id, x.Switch, peer) && !f.sharesRisk(x.Switch, segment.Hops{x.Hop}, []uint32{id})
 	}) {
 		return None
 	}
 	switch {
+	case doubted:
+		return UnheardBackup
 	case ready:
 		return SharedRisk
 	case f.isSpur(x.Switch, peer):

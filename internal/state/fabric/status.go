@@ -160,6 +160,9 @@ func (f *Fabric) Assess(s *plan.Service, c *Course, outcome func(crossing int) *
 		found.stop(c.Unlaid, s.From, "")
 		return found, false
 	}
+	if s.In.Port == "" && f.node(s.From).faults > 0 && f.Has(s.From, segment.Held, s.Prefix.String()) {
+		found.stop(NotHandedOver, s.From, "")
+	}
 	f.blamePort(&found, segment.FilterLost, s.From, cmp.Or(s.In.Port, foreign.HandOver))
 	delivered = f.follow(&found, c, outcome)
 	f.blameCapacity(&found, s, c, Finding{State: Carrying, Why: NotRaised})
@@ -170,7 +173,7 @@ func (f *Fabric) Assess(s *plan.Service, c *Course, outcome func(crossing int) *
 	if s.Out.Port != "" && !s.Line && s.ToMAC == [6]byte{} {
 		found.stop(NoMAC, s.To, s.Out.Port)
 	}
-	if len(c.Stops) == 1 && f.Absent(s.From) {
+	if len(c.Stops) == 1 && f.Unheard(s.From) {
 		found.stop(Unheard, s.From, "")
 	}
 	for _, at := range [...]Place{{s.From, s.In.Port}, {s.To, s.Out.Port}} {
@@ -197,12 +200,19 @@ func (f *Fabric) follow(found *Finding, c *Course, outcome func(int) *Outcome) (
 			f.blameWaypoint(found, stop.Switch)
 		}
 		if stop.Fault == Rewired {
+			if last := next + int(stop.Crossings) - 1; last >= next && outcome(last).Why == Untraced {
+				found.add(outcome(last).Finding)
+			}
 			found.stop(Rewired, stop.Switch, "")
 			return false
 		}
 		for end, ride := next+int(stop.Crossings), (Ride{}); next < end; {
 			o := outcome(next)
-			if found.add(o.Finding); !ride.Take(o.Passage).Carries() {
+			carries := ride.Take(o.Passage).Carries()
+			if found.Why == Unheard && !carries { // A fault that somebody has seen says more.
+				*found = flawless
+			}
+			if found.add(o.Finding); !carries {
 				found.stop(LinkDown, o.Switch, o.Port)
 				return false
 			}

@@ -37,6 +37,8 @@ const (
 	NoAgent
 	// HostOpen says that the agent cannot keep the switch's own Linux off an adopted port, so its frames may reach that. It stops no service.
 	HostOpen
+	// Held says that the agent drops a prefix in the operator's bridge, since no flow there hands it over. The prefix stands in place of a port.
+	Held
 
-	lastConditionKind = HostOpen
+	lastConditionKind = Held
 )

@@ -12,6 +12,7 @@ func (m *Machine) Echoed(now time.Time, name string) {
 		return
 	}
 	m.keepAlives.excuse(p)
+	m.keepAlives.prolong(p)
 	g := &p.gate
 	// An earlier run's gate may be for a key that the plan has since replaced.
 	if enrolled := m.peers.keys[g.far.sw].verifier; m.wiring.neighbours[g.far.sw].proved && !g.confirmed {
@@ -38,4 +39,23 @@ func (m *Machine) Resting(now time.Time, name string) {
 	k, until := &p.pulse, now.Add(restartGrace)
 	k.resting, k.engagedUntil = true, now
 	k.heardUntil, k.goodUntil, p.gate.until = until, until, until
+	m.keepAlives.awaitSigns(p)
+}
+
+// leastPatience is how long a switch whose agent restarts may leave echoes unanswered. Its bridge may be listing its flows.
+const leastPatience = 2500 * time.Millisecond
+
+// awaitSigns has the grace of a neighbour's restart last only while its switch answers. A link whose gate is shut gets no echoes.
+func (ka *keepAlives) awaitSigns(p *port) {
+	if ka.config.Echoes && p.gate.open() {
+		p.pulse.signBy = ka.now.Add(max(leastPatience, ka.holdTime(), p.pulse.stall))
+		*ka.wake = earliest(*ka.wake, p.pulse.signBy)
+	}
+}
+
+// prolong takes a sign that the link passes frames.
+func (ka *keepAlives) prolong(p *port) {
+	if !p.pulse.signBy.IsZero() {
+		ka.awaitSigns(p)
+	}
 }

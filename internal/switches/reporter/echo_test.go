@@ -12,7 +12,9 @@ import (
 
 // echoing returns a row of three switches, each of which echoes for a neighbour that has its tokens, with or without an agent.
 func echoing(t *testing.T) *world {
-	w := fenced(t)
+	w := fencedRow(t, 3, 1)
+	w.echoes = true
+	w.start()
 	var beat func()
 	beat = func() {
 		for _, f := range w.fibres {
@@ -122,4 +124,33 @@ func TestARestingBridgeStandsInForOneLostFarewell(t *testing.T) {
 	w.nodes[1].stop()
 	rests(grace + time.Second)
 	w.wantUnusable(0)
+}
+
+func TestARestartHidesNoLinkThatFailsUnderLight(t *testing.T) {
+	for _, cutAfter := range []time.Duration{0, 3 * time.Second} {
+		w := echoing(t)
+		w.nodes[1].leave()
+		w.run(cutAfter + time.Millisecond)
+		w.fibres[0].deaf = [2]bool{true, true}
+		w.run(3 * time.Second)
+		w.wantUnusable(0)
+		if w.fibres[1].costIn(w.View()) == 0 {
+			t.Error("the link that still echoes is down")
+		}
+	}
+}
+
+func TestARestartOutlastsAStallOfTheBridge(t *testing.T) {
+	w := echoing(t)
+	w.nodes[1].do(func(m *reporter.Machine) { m.SetStall(5 * time.Second) })
+	w.run(time.Second)
+	w.keepUp()
+	w.nodes[1].leave()
+	w.run(time.Second)
+	w.fibres[0].deaf = [2]bool{true, true}
+	w.run(4 * time.Second)
+	w.fibres[0].deaf = [2]bool{}
+	w.run(3 * time.Second)
+	w.nodes[1].start()
+	w.settle()
 }

@@ -52,6 +52,9 @@ type pulse struct {
 	engagedUntil time.Time
 	// resting says that the partner's switch has told of its orderly stop, since its last keep-alive.
 	resting bool
+	// signBy is set while the partner restarts. The link is broken then, unless an echo or a keep-alive has come. stall is the partner's last usual hold.
+	signBy time.Time
+	stall  time.Duration
 	// tag is that of this port's link to tagged.
 	tag, partnersTag wireTag
 	tagged           farEnd
@@ -164,12 +167,16 @@ func (ls *links) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) (err error) {
 		ls.keepAlives.send(p, ls.keepAlives.holdTime())
 	}
 	if !echo {
+		ls.keepAlives.prolong(p)
 		return nil
 	}
-	k.resting = false
+	k.resting, k.signBy = false, time.Time{}
 	k.partnersTag, k.goodUntil, ls.ports.wake = wireTag(alive.Wire), until, earliest(ls.ports.wake, until)
 	if k.engagedUntil = ls.now.Add(ls.config.KeepAlive * 3 / 2); until.Sub(ls.now) >= restartGrace {
 		k.engagedUntil = ls.now // It has said farewell.
+		ls.keepAlives.awaitSigns(p)
+	} else {
+		k.stall = until.Sub(ls.now)
 	}
 	switch {
 	case k.health != working:
@@ -190,7 +197,7 @@ func (ka *keepAlives) excuse(p *port) {
 	if p.pulse.sendAt.IsZero() || paused < ka.config.KeepAlive {
 		return
 	}
-	for _, deadline := range []*time.Time{&p.gate.until, &p.gate.echoedUntil, &p.pulse.goodUntil, &p.pulse.echoBy} {
+	for _, deadline := range []*time.Time{&p.gate.until, &p.gate.echoedUntil, &p.pulse.goodUntil, &p.pulse.echoBy, &p.pulse.signBy} {
 		if deadline.After(p.pulse.sendAt) {
 			*deadline = deadline.Add(paused)
 		}
@@ -208,13 +215,13 @@ func (ls *links) tickPulse(p *port) {
 		ls.keepAlives.send(p, ls.keepAlives.holdTime())
 		ls.tickLoss(p)
 	}
-	if ls.due(p.pulse.goodUntil) {
+	if ls.due(p.pulse.goodUntil) || ls.due(p.pulse.signBy) {
 		ls.breakPulse(p)
 	}
 }
 
 func (ls *links) breakPulse(p *port) {
-	p.pulse.goodUntil, p.pulse.health = time.Time{}, broken
+	p.pulse.goodUntil, p.pulse.signBy, p.pulse.health = time.Time{}, time.Time{}, broken
 	ls.restate(p)
 }
 

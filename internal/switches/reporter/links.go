@@ -142,7 +142,7 @@ func (ls *links) tick() {
 			ls.ports.retry(p, doubled(checkAfter, p.tries, checkLimit))
 			span, tagged = receipt.Widen(span, p.name), tagged || len(p.waiting) > 0
 		}
-		ls.ports.wake = earliest(ls.ports.wake, p.retryAt, p.pulse.sendAt, p.pulse.goodUntil, p.bond.until, p.gate.until)
+		ls.ports.wake = earliest(ls.ports.wake, p.retryAt, p.pulse.sendAt, p.pulse.goodUntil, p.pulse.signBy, p.bond.until, p.gate.until)
 	}
 	if span != nil && !ls.stream.late() && (tagged || !ls.uplink.strained()) {
 		ls.ports.askOne(&pb.RecordQuery{Scope: &pb.RecordScope{Ports: span}})

@@ -32,6 +32,8 @@ type Config struct {
 	// Tokens says that the fence goes by tokens too, and Gates has those that an earlier run left in it.
 	Tokens bool
 	Gates  []Gate
+	// Echoes says that the driver calls Echoed for each keep-alive that is missed, if the far switch forwards.
+	Echoes bool
 	// Numbers asks for Effects.Adjacencies. It needs Tokens, and gates then open only to switches that ask for them too.
 	Numbers bool
 	// Seed is the source of nonces and jitter. It must be secret, and new at every start.

@@ -101,6 +101,7 @@ func (n *node) start() {
 	w := n.world
 	config := reporter.Config{Key: n.key, Lineage: n.lineage, Observer: n, KeepAlive: w.keepAlive, Certificates: &w.cache, Fences: w.fences && !n.reportOnly}
 	config.Installs, config.Numbers = n.installs, n.numbered
+	config.Echoes = w.echoes
 	if config.Tokens = config.Fences && !n.portsOnly; config.Tokens && n.gates != nil {
 		config.Gates = n.tokens
 	}

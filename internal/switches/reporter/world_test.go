@@ -58,6 +58,8 @@ type world struct {
 	keepAlive time.Duration
 	// fences has the machines tell their drivers which ports to trust.
 	fences bool
+	// echoes has the drivers promise echoes.
+	echoes bool
 	// onGates sees each list of trusted ports before it takes effect.
 	onGates func(*node, []reporter.Gate)
 	cache   receipt.Cache
