@@ -53,7 +53,7 @@ func (c *Client) RouteHistory(ctx context.Context, src, dst string, since, until
 
 // ServiceHistory asks an archiving mirror how a service's state and path changed in a span of up to a day, and yields each change,
 // oldest first. An application's service is named APPLICATION/NAME. A time of which nothing is known has the state "unknown".
-// As in RouteHistory, the evidence is proved, and the rest is the mirror's word.
+// As in RouteHistory, the evidence is proved, and the rest is the mirror's word. It fails with ErrNotFound if the span shows no such service.
 func (c *Client) ServiceHistory(ctx context.Context, name string, since, until time.Time) iter.Seq2[*ServiceChange, error] {
 	request := &pb.ServiceHistoryRequest{Name: name, Since: timestamppb.New(since), Until: timestamppb.New(until)}
 	if application, own, qualified := strings.Cut(name, "/"); qualified {
@@ -76,6 +76,11 @@ func (c *Client) VersionAt(ctx context.Context, at time.Time) (version uint64, e
 	return version, err
 }
 
+// notArchived is a mirror's word that its archive has no such thing.
+type notArchived struct{ error }
+
+func (e notArchived) Unwrap() []error { return []error{e.error, ErrNotFound} }
+
 // explained yields a mirror's stream of changes, each once its evidence is proved.
 func explained[M any, P interface {
 	*M
@@ -97,7 +102,10 @@ func explained[M any, P interface {
 				}
 				wanted = yield(change, nil)
 			}
-			return c.mirror.failed(stream.Err())
+			if err = c.mirror.failed(stream.Err()); connect.CodeOf(err) == connect.CodeNotFound {
+				return notArchived{err}
+			}
+			return err
 		})
 		if wanted && err != nil {
 			yield(nil, err)

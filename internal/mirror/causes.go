@@ -28,7 +28,7 @@ type step struct {
 func (s step) matters() bool {
 	was, is, short := s.was.Info, s.is.Info, fabric.NotRaised.Name()
 	return s.was.Service != s.is.Service || was.GetState() != is.GetState() || !slices.Equal(was.GetPath(), is.GetPath()) ||
-		is.GetState() == "down" && faultOf(was) != faultOf(is) || (was.GetReason() == short) != (is.GetReason() == short)
+		stopped(is) && faultOf(was) != faultOf(is) || (was.GetReason() == short) != (is.GetReason() == short)
 }
 
 func (s step) change() *pb.ServiceChange {
@@ -73,12 +73,32 @@ func (s step) causes() (causes []string, evidence []*pb.LinkEvent) {
 	if i := slices.IndexFunc(links, func(l *pb.LinkInfo) bool { return blames(s.is.Info, l) }); i > 0 {
 		links[0], links[i] = links[i], links[0]
 	}
-	if causes = slices.Insert(causes, 0, linkCauses(links)...); s.was.Withheld && !s.is.Withheld {
-		causes = append(causes, "it has left a drained or barred link")
-	} else if was := s.was.Info; was.Reason != "" && faultOf(was) != faultOf(s.is.Info) && s.is.Info.State != "down" {
-		causes = append(causes, faultOf(was)+" is over")
+	if causes = slices.Insert(causes, 0, linkCauses(slices.DeleteFunc(slices.Clone(links), s.endsAtDeadSwitch))...); s.was.Withheld && !s.is.Withheld {
+		causes = append(causes, s.departures()...)
+	} else if was := s.was.Info; was.Reason != "" && faultOf(was) != faultOf(s.is.Info) && !stopped(s.is.Info) {
+		fault, _, _ := strings.Cut(was.Why, ": ") // The rest is advice.
+		causes = append(causes, "cleared at "+placeOf(was)+": "+fault)
 	}
 	return slices.Compact(causes), s.after.Evidence(links)
+}
+
+// endsAtDeadSwitch reports whether the status blames one of a link's switches as a whole, and so has said all.
+func (s step) endsAtDeadSwitch(l *pb.LinkInfo) bool {
+	return strings.HasPrefix(s.is.Info.Why, census.CutOff) && blames(s.is.Info, l)
+}
+
+// departures names the drains that a service has got out of the way of, but for one that its status names.
+func (s step) departures() (causes []string) {
+	drains := census.DrainsOf(s.before.View, s.was.Links...)
+	if len(drains) == 0 {
+		return []string{"it has left a barred link"}
+	}
+	for _, d := range drains {
+		if text := census.DrainText(s.before.View.Plan(), d); !strings.Contains(s.is.Info.Why, text) && slices.Contains(s.after.View.Plan().Drains(), d) && d.Holds(s.after.View.Time()) {
+			causes = append(causes, "it has made way for "+text)
+		}
+	}
+	return causes
 }
 
 // linkCauses names the first few links. A cut duct has many, and the evidence has all.
@@ -106,6 +126,10 @@ func (s step) definition() string {
 		return "it was removed"
 	case s.was.Info == nil:
 		return "it was created, as " + text(s.after, s.is.Service)
+	case s.is.Service.Displaced():
+		return "it was displaced"
+	case s.was.Service.Displaced():
+		return "it was put again, as " + text(s.after, s.is.Service)
 	}
 	return "it was redefined, as " + text(s.after, s.is.Service)
 }
@@ -121,8 +145,12 @@ func (s step) hangsOn(l *pb.LinkInfo) bool {
 }
 
 func blames(s *pb.ServiceInfo, l *pb.LinkInfo) bool {
-	return s.Switch == l.A && s.Port == l.APort || s.Switch == l.B && s.Port == l.BPort
+	whole := strings.HasPrefix(s.Why, census.CutOff)
+	return s.Switch == l.A && (whole || s.Port == l.APort) || s.Switch == l.B && (whole || s.Port == l.BPort)
 }
+
+// stopped reports whether a service is not known to carry.
+func stopped(s *pb.ServiceInfo) bool { return s.GetState() == "down" || s.GetState() == "unknown" }
 
 // placeOf returns the switch and port that a status blames.
 func placeOf(s *pb.ServiceInfo) string { return strings.TrimSuffix(s.Switch+":"+s.Port, ":") }

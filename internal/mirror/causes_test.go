@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/query/census"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -18,6 +19,14 @@ func TestAHistoryShowsWhenARaiseWaitsForRoom(t *testing.T) {
 		if s := (step{was: unprotected(reasons[0]), is: unprotected(reasons[1])}); s.matters() != want {
 			t.Errorf("a step from %s to %s matters: %v", reasons[0], reasons[1], !want)
 		}
+	}
+}
+
+func TestAHistoryTellsADisplacementFromANewDefinition(t *testing.T) {
+	info := new(pb.ServiceInfo)
+	s := step{was: census.Standing{Info: info, Service: plan.Service{ID: 7, Name: "web"}}, is: census.Standing{Info: info, Service: plan.Service{Name: "web"}}}
+	if got := s.definition(); got != "it was displaced" {
+		t.Errorf("got %q", got)
 	}
 }
 

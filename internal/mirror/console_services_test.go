@@ -56,10 +56,7 @@ func TestBehindAProxyTheConsoleFindsAServiceAndShowsItsPathAndHistory(t *testing
 	b, address := newBrowser(t), front.Listener.Addr().String()
 	must.Pass(t, chromedp.Do(b.ctx, chromedp.Navigate("https://anyone:"+m.token+"@"+address+"/cairn/"), chromedp.Navigate("https://"+address+"/cairn/?")))
 	b.sees("margin", "Can take")
-	search := func(keys string) {
-		b.await(`dispatchEvent(new KeyboardEvent("keydown", {key: "/"}))`)
-		must.Pass(t, chromedp.Do(b.ctx, chromedp.KeyEvent(keys)))
-	}
+	search := b.search
 	for _, text := range []string{"PA", "10.0.0.0/16", "10.0.3.4"} {
 		search("nothing")
 		b.sees("found", "No switch or service matches")

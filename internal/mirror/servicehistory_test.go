@@ -107,9 +107,9 @@ func TestAServicesHistoryGivesLengthsAndCauses(t *testing.T) {
 	at := " --at " + stamp(cut.Add(time.Second))
 	m.says(cluster, "service history pay"+at,
 		"unknown for 2ms\n    as found; w: the upgrade is not finalized",
-		"ms by w hub\n    hub installed a new rule for it; missing_rule at hub is over",
+		"ms by w hub\n    hub installed a new rule for it; cleared at hub: a switch lacks its rule",
 		"down for 7s\n    link w:1 to hub:1 is now down; w:1: a link is down\n    hub signed, in boot 1",
-		"by w hub\n    link w:1 to hub:1 is now usable; link_down at w:1 is over",
+		"by w hub\n    link w:1 to hub:1 is now usable; cleared at w:1: a link is down",
 		"down for 3s by w hub\n    hub: its customer's port is dark",
 		"it was redefined, as e-line", "of the plan", "absent for 0s\n    it was removed",
 		"unknown for 59.998s\n    nothing was certified", "absent for 2ms\n    as found", "in all: down for 10.0")
@@ -158,7 +158,7 @@ func TestAServicesHistorySaysWhatARecoveryLost(t *testing.T) {
 	}
 	m.restartAt(cluster.Head.Header.Version())
 	m.says(cluster, "service history pay --at "+stamp(lost), "by w hub", "the cluster was recovered", "unknown for 5.002s\n    the archive lacks this time, or a recovery gave it up",
-		"as found; w: a switch is not back from a recovery", "by w hub")
+		"as found; w: the switch has not reported its rules since a recovery", "by w hub")
 	m.says(cluster, "service status pay --at "+stamp(lost), "does not hold the version")
 }
 

@@ -108,8 +108,8 @@ func (x *index) describe(s *service) *pb.ServiceInfo {
 	}
 	if s.grade != protected {
 		found := x.explain(s.worse())
-		info.Reason = found.Why.Name()
-		if info.Why, info.Switch, info.Port = found.Why.String(), p.Switch(found.Switch).Name, found.Port; found.Why == fabric.Unlawful {
+		at, port, why := x.blame(s.worse(), found)
+		if info.Reason, info.Why, info.Switch, info.Port = found.Why.Name(), why, p.Switch(at).Name, port; found.Why == fabric.Unlawful {
 			info.Why = s.worse().course.Breach.String()
 		}
 	}

@@ -31,12 +31,16 @@ func newOneHop(t *testing.T, links ...netfile.Link) oneHop {
 	network := vt.Ring(4, 1)
 	network.Links, network.Services = links, []netfile.Service{{Name: "x", From: "s0", To: "s1", Prefix: netip.MustParsePrefix("10.0.0.0/8")}}
 	n := oneHop{forwarding(t, network), t, census.New()}
+	n.lay(n.hop(0, "a"))
+	return n
+}
+
+func (n oneHop) lay(hops ...segment.Adjacency) {
 	s, _ := n.View.Plan().Service("x")
 	terms, chain := fabric.New(n.View).Terms(&s), &segment.Chain{Stops: []segment.Stop{{Switch: 0}, {Switch: 1}}}
 	for sw := range chain.Stops {
-		n.Commit(n.S[sw].Report(vt.Set(terms.Rule(chain, sw, segment.Hops{n.hop(0, "a")}).Entry().Flow())))
+		n.Commit(n.S[sw].Report(vt.Set(terms.Rule(chain, sw, hops).Entry().Flow())))
 	}
-	return n
 }
 
 func (n oneHop) hop(sw ident.Switch, port string) segment.Adjacency {

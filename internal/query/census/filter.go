@@ -28,7 +28,7 @@ func (x *index) filtered(q *pb.ServicesQuestion) iter.Seq2[string, *service] {
 			owner = g.Name
 		}
 		name := path.Join(owner, s.Name)
-		matches := strings.Contains(strings.ToLower(name), text) || !s.Line && (s.Prefix.Contains(address) || strings.Contains(s.Prefix.String(), text))
+		matches := strings.Contains(strings.ToLower(name), text) || !s.Line && (s.Prefix.Contains(address) || !address.IsValid() && strings.Contains(s.Prefix.String(), text))
 		if matches && name >= q.Page && (q.Application == "" || owner == q.Application) {
 			found[name] = s
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/entries"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 )
 
 // SampleWithServices is Sample with four services, for [Cluster.LayServices].
@@ -32,6 +33,11 @@ func (c *Cluster) LayServices() {
 			c.Lay(name, ports...)
 		}
 	}
+}
+
+// DeleteEntry certifies that a switch no longer has one.
+func (c *Cluster) DeleteEntry(sw, key string) {
+	c.report(c.named(sw), viewtest.Delete(segment.Entry{Key: key}.Flow()))
 }
 
 // Lay certifies rules that take a service out of some ports in turn, in one leg, whatever its policy.

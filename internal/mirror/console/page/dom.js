@@ -127,21 +127,30 @@ export const call = (method, request) =>
   get(`cairn.v1.ViewService/${method}?${new URLSearchParams({ connect: "v1", encoding: "json", message: JSON.stringify(request) })}`);
 
 /**
- * Calls a method of the mirror that streams, and returns all that it sent. Each message has a byte of flags and
+ * Calls a method of the mirror that streams, and yields what it sends as that comes. Each message has a byte of flags and
  * its length before it, and the last says whether the call failed.
  * @param {string} method @param {object} request @param {AbortSignal} signal
  */
-export async function gather(method, request, signal) {
+export async function* stream(method, request, signal) {
   const text = new TextEncoder().encode(JSON.stringify(request)), head = new DataView(new ArrayBuffer(5));
   head.setUint32(1, text.length);
   const response = await fetch(`cairn.v1.MirrorService/${method}`,
     { method: "POST", headers: { "Content-Type": "application/connect+json" }, body: new Blob([head, text]), signal });
-  const bytes = await response.arrayBuffer(), messages = [];
-  for (let at = 0; response.ok && at < bytes.byteLength;) {
-    const head = new DataView(bytes, at), message = JSON.parse(new TextDecoder().decode(bytes.slice(at + 5, at += 5 + head.getUint32(1))));
-    if (!head.getUint8(0)) messages.push(message);
-    else if (message.error) throw new Error(message.error.message);
-    else return messages;
+  const reader = response.ok ? response.body?.getReader() : undefined;
+  for (let bytes = new Uint8Array(), chunk; (chunk = (await reader?.read())?.value);) {
+    const rest = bytes;
+    bytes = new Uint8Array(rest.length + chunk.length);
+    bytes.set(rest);
+    bytes.set(chunk, rest.length);
+    while (bytes.length >= 5) {
+      const end = 5 + new DataView(bytes.buffer, bytes.byteOffset).getUint32(1);
+      if (end > bytes.length) break;
+      const message = JSON.parse(new TextDecoder().decode(bytes.subarray(5, end)));
+      if (bytes[0] && message.error) throw new Error(message.error.message);
+      if (bytes[0]) return;
+      yield message;
+      bytes = bytes.subarray(end);
+    }
   }
   throw new Error("the mirror did not answer in full");
 }

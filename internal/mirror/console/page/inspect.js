@@ -1,8 +1,9 @@
 // The cards over the map: a route or a service, and a switch. The address bar holds them, so that they can be shared.
 
 import { NotFound, button, byId, call, count, element, several, show, showRows } from "./dom.js";
+import { compareHistory, showHistory } from "./history.js";
 import { matching } from "./search.js";
-import { asking, describeService, nameOf, showHistory } from "./services.js";
+import { asking, describeService, nameOf } from "./services.js";
 
 /** @typedef {"route" | "service" | "switch"} Card */
 
@@ -129,6 +130,12 @@ export class Inspector {
     this.refresh();
   }
 
+  /** Opens the card of a service that may be gone, with the history of its last hour. @param {string} service */
+  visitPast(service) {
+    this.visitService(service);
+    showHistory(service, 60, this.state?.now);
+  }
+
   /** @param {string} typed */
   #suggest(typed) {
     const { chart } = this.map;
@@ -201,8 +208,9 @@ export class Inspector {
       const s = found?.status?.listed?.find((/** @type {ServiceInfo} */ one) => nameOf(one) === service);
       /** @param {(string | undefined)[]} names */
       const ids = (names) => names.flatMap((name) => map.ids.get(name ?? "") ?? []);
-      map.service = s && { path: ids(s.path ?? []), marks: ids([s.from, s.to, s.switch]), sound: !["down", "breach"].includes(s.state) };
+      map.service = s && { path: ids(s.path ?? []), marks: ids([s.from, s.to, s.switch]), sound: !["down", "breach", "unknown"].includes(s.state) };
       if (found) show("service-facts", ...s ? describeService(s, (name) => this.#link(name)) : [element("p", "toned warn", "No service has this name now.")]);
+      if (found) compareHistory(s);
       date("service", found);
     };
     await Promise.all([renewRoute(), renewService(), renewSwitch()]);

@@ -1,9 +1,15 @@
 // The search box, which finds switches by name, region or role, and services by name or prefix.
 
 import { button, byId, call, count, element, show } from "./dom.js";
-import { nameOf, stateOf } from "./services.js";
+import { asking, nameOf, stateOf } from "./services.js";
 
 const maxFound = 12;
+/** The best are chosen among this many services. */
+const maxRanked = 200;
+const renewEvery = 1000;
+
+/** Says whether a text may name a service, and is no address or prefix. @param {string} text */
+const isName = (text) => !/[\s:]|^\d+\.[\d./]*$/.test(text);
 
 /**
  * Returns the switches that have every word typed in their name, region or role. Those whose name it is come
@@ -20,42 +26,77 @@ export function matching({ names, regions, roles }, typed) {
   }).sort((a, b) => rank(a) - rank(b));
 }
 
+/**
+ * Returns the services that match a text, and whether there are more. One whose name it is comes first. Those that hold an address
+ * follow by the length of their prefixes, and then those whose names start with it.
+ * @param {string} text
+ */
+async function findServices(text) {
+  /** @type {ServicesInfo[]} */
+  const [{ listed = [], nextPage }, named] = await Promise.all([
+    call("Services", { filter: { text }, limit: maxRanked }).then(({ status }) => status),
+    isName(text) && call("Services", asking(text)).then(({ status }) => status, () => undefined), // The list may end before it.
+  ]);
+  const exact = named?.listed?.filter((s) => nameOf(s) === text) ?? [], lower = text.toLowerCase();
+  /** @param {ServiceInfo} s */
+  const rank = (s) => s.name.toLowerCase() === lower ? -1000
+    : !`${nameOf(s)} ${s.prefix}`.toLowerCase().includes(lower) || s.prefix.startsWith(`${lower}/`) ? -1 - Number(s.prefix.split("/")[1])
+    : s.name.toLowerCase().startsWith(lower) ? 0 : 1;
+  const all = [...exact, ...listed.filter((s) => !exact.length || nameOf(s) !== text).sort((a, b) => rank(a) - rank(b))];
+  return { services: all.slice(0, maxFound), more: !!nextPage || all.length > maxFound };
+}
+
 /** @param {import("./map.js").NetworkMap} map @param {import("./inspect.js").Inspector} inspector */
 export function startSearch(map, inspector) {
-  const box = /** @type {HTMLInputElement} */ (byId("search")), found = byId("found");
-  /** @param {string} name @param {() => void} visit @param {Node} note */
-  const row = (name, visit, note) => element("li", "spread", button("link line", name, () => {
+  const box = /** @type {HTMLInputElement} */ (byId("search")), found = byId("found"), results = byId("results");
+  /** @param {string} label @param {() => void} visit */
+  const link = (label, visit) => button("link line", label, () => {
     visit();
     map.canvas.focus();
-  }), note);
+  });
   /** The mirror is asked for services one text at a time. @type {Promise<void>} */
   let asked = Promise.resolve();
+  /** Asks again for the text that is shown. */
+  let renew = async () => {};
   box.oninput = box.onfocus = () => {
-    const { chart } = map, text = box.value.trim(), current = () => box.value.trim() === text;
-    if (!chart || !text) return show("found");
+    const { chart } = map, text = box.value.trim();
+    // A switch and a service may have one name, so no row is kept from another text's list.
+    found.replaceChildren();
+    show("found-past");
+    renew = async () => {};
+    if (!chart || !text) return;
     const ids = matching(chart, text);
-    const switches = ids.slice(0, maxFound).map((id) =>
-      row(chart.names[id], () => inspector.visit(map.ids.get(chart.names[id]) ?? -1), element("span", "dim", `${chart.roles[id]} in ${chart.regions[id]}`)));
-    // A switch and a service may have one name, so no row is kept from the last list.
-    found.replaceChildren(...switches, ...ids.length > maxFound ? [element("li", "dim", `and ${count(ids.length - maxFound)} more`)] : []);
-    const last = found.appendChild(element("li", "dim", "Looking for services."));
-    asked = asked.then(async () => {
-      if (!current()) return;
-      /** @type {ServicesInfo} */
-      const { listed = [], nextPage } = (await call("Services", { filter: { text }, limit: maxFound })).status;
-      const note = nextPage ? "and more services" : !ids.length && !listed.length && "No switch or service matches.";
-      last.replaceWith(...listed.map((s) => row(nameOf(s), () => inspector.visitService(nameOf(s)), element("span", "dim", `${s.prefix} `, stateOf(s.state)))),
-        ...note ? [element("li", "dim", note)] : []);
-    }).catch(() => last.replaceChildren("The services could not be searched."));
+    /** @param {(Node | false)[]} services */
+    const list = (...services) => show("found", ...ids.slice(0, maxFound).map((id) => element("li", "spread",
+      link(chart.names[id], () => inspector.visit(map.ids.get(chart.names[id]) ?? -1)), element("span", "dim", `${chart.roles[id]} in ${chart.regions[id]}`))),
+    ids.length > maxFound && element("li", "dim", `and ${count(ids.length - maxFound)} more`), ...services);
+    list(element("li", "dim", "Looking for services."));
+    const own = renew = async () => {
+      const answer = renew === own && await findServices(text).catch(() => undefined);
+      if (renew !== own) return;
+      if (!answer) return list(element("li", "dim", "The services could not be searched."));
+      const { services, more } = answer, note = more ? "and more services" : !ids.length && !services.length && "No switch or service matches.";
+      list(...services.map((s) => element("li", "spread", link(nameOf(s), () => inspector.visitService(nameOf(s))), element("span", "dim", `${s.prefix} `, stateOf(s.state)))),
+        note && element("li", "dim", note));
+      show("found-past", isName(text) && !map.ids.has(text) && !services.some((s) => nameOf(s) === text) &&
+        link(`History of a removed service named ${text}`, () => inspector.visitPast(text)));
+    };
+    asked = asked.then(own);
   };
+  // The services' states follow, while the list is open.
+  const follow = () => setTimeout(async () => {
+    if (results.checkVisibility()) await (asked = asked.then(renew));
+    follow();
+  }, renewEvery);
+  follow();
   box.onkeydown = async ({ key }) => {
     if (key !== "Enter") return;
     const exact = () => [...found.querySelectorAll("button")].find((b) => b.textContent === box.value.trim());
     if (!exact()) await asked;
-    (exact() ?? found.querySelector("button"))?.click();
+    (exact() ?? results.querySelector("button"))?.click();
   };
   // Safari gives a button no focus, so the list would close before the click arrived.
-  found.onmousedown = (event) => event.preventDefault();
+  results.onmousedown = (event) => event.preventDefault();
   addEventListener("keydown", (event) => {
     if (event.key !== "/" || event.target instanceof HTMLInputElement) return;
     event.preventDefault();

@@ -1,9 +1,8 @@
 // The side panel of services, and the parts of one service's card.
 
-import { button, byId, call, count, element, gather, several, show, showRows, utc } from "./dom.js";
+import { button, byId, call, count, element, several, show, showRows } from "./dom.js";
 
 const maxListed = 100;
-const maxChanges = 200;
 const maxLinks = 3;
 const worstFirst = ["breach", "down", "unknown", "unprotected", "spur"];
 
@@ -32,13 +31,14 @@ export async function showServices(visit, state) {
   const { status, asOf, unfilteredWaypoints: unfiltered = [] } = await call("Services", { limit: maxListed, links: maxLinks });
   const { services = 0, down = 0, unprotected = 0, spurs = 0, breaches = 0, unknown = 0, listed = [], unlisted = 0, fullest = [] } = status;
   byId("services").hidden = !services;
+  const unfinalized = listed.at(-1)?.reason === "not_finalized";
   const [tone, worst] = breaches ? ["bad", `${count(breaches)} in breach of the plan`] : down ? ["bad", `${count(down)} down`]
-    : unknown ? ["warn", "Not known until the upgrade is finalized"]
+    : unfinalized ? ["warn", "Not known until the upgrade is finalized"] : unknown ? ["warn", `${count(unknown)} not known`]
     : unfiltered.length ? ["bad", `No filter at ${several(unfiltered.length, "waypoint")}`] : unprotected ? ["warn", `${count(unprotected)} unprotected`]
     : asOf.stale || !state || state.links.silent.length ? ["", "All were carrying"] : ["good", "All are carrying"];
   show("services-total", count(services));
   show("services-counts", element("p", `figure toned ${tone}`, worst),
-    !unknown && element("p", "dim", `${count(status.protected ?? 0)} protected, ${count(spurs)} on spurs, ${count(unprotected)} unprotected, ${count(down)} down.`),
+    !unfinalized && element("p", "dim", `${count(status.protected ?? 0)} protected, ${count(spurs)} on spurs, ${count(unprotected)} unprotected, ${count(down)} down${unknown ? `, ${count(unknown)} unknown` : ""}.`),
     ...fullest.map((l) => element("p", l.overbooked ? "toned bad" : "dim",
       `${l.from}:${l.fromPort} to ${l.to} is ${Math.round(100 * Number(l.reserved) / Number(l.capacity))}% reserved${l.overbooked ? ", and overbooked" : ""}.`)));
   /** @type {[string, Node[]][]} */
@@ -72,25 +72,4 @@ export function describeService(s, link) {
     s.path ? element("ol", "path dim", ...s.path.map((name) => element("li", "", link(name)))) : element("p", "dim", "No path is known to deliver its packets."),
     element("p", "", element("b", "", stateOf(s.state)), !!s.switch && element("span", "", " at ", place(s.switch, s.port)), !!s.why && `: ${s.why}`),
   ];
-}
-
-/** Ends the search for a history, since that keeps the mirror busy. */
-let searching = new AbortController();
-
-/** Shows a service's changes in the minutes up to now, newest first. With no name it shows none. @param {string} [name] */
-export async function showHistory(name, minutes = 0, now = 0) {
-  searching.abort();
-  const { signal } = searching = new AbortController();
-  show("history", !!name && element("li", "dim", "Searching the archive."));
-  if (!name) return;
-  try {
-    /** @type {ServiceChange[]} */
-    const changes = await gather("ServiceHistory", { ...asking(name), since: new Date(now - minutes * 60_000).toISOString() }, signal);
-    show("history", ...changes.slice(-maxChanges).reverse().map((c) => element("li", "item",
-      element("p", "spread", element("span", "", stateOf(c.state), ` for ${parseFloat(c.length).toFixed(3)} s`), element("span", "dim", utc(Date.parse(c.time)).slice(11))),
-      element("p", "", c.cause), !!c.path && element("p", "dim", c.path.join(" › ")))),
-    changes.length > maxChanges && element("li", "dim", `and ${count(changes.length - maxChanges)} earlier; see cairnctl service history`));
-  } catch (error) {
-    if (!signal.aborted) show("history", element("li", "toned warn", `No history: ${/** @type {Error} */ (error).message}.`));
-  }
 }

@@ -34,7 +34,7 @@ interface LinkInfo {
 }
 interface ServiceInfo {
   application?: string; name: string; prefix: string; from: string; fromPort?: string; fromVlan?: number; to: string; toPort?: string; toVlan?: number;
-  bandwidth?: string; state: string; why?: string; switch?: string; port?: string; path?: string[];
+  bandwidth?: string; state: string; reason?: string; why?: string; switch?: string; port?: string; path?: string[];
 }
 interface ServiceChange { time: string; length: string; state: string; path?: string[]; cause: string }
 interface FaultInfo { kind: string; port?: string; why: string }
