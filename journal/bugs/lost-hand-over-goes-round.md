@@ -10,4 +10,4 @@
 
 **Test.** `lab/cases/leaks/lost-hand-over-goes-round`, and `TestAServiceWhoseHandOverIsLostIsHeldUntilThatIsBack`.
 
-**Cost.** Traffic for such a service stops between its creation and the flow that hands it over. Status still counts it as carrying; `audit` does not.
+**Cost.** Traffic for such a service stops between its creation and the flow that hands it over. Its status is [down](held-service-carries.md).

@@ -27,10 +27,14 @@ func wire(a, b, port string, ducts netfile.Ducts) netfile.Link {
 	return netfile.Link{A: a, APort: port, B: b, BPort: port, Cost: 1, Ducts: ducts}
 }
 
-func newOneHop(t *testing.T, links ...netfile.Link) oneHop {
+func oneHopNetwork(links ...netfile.Link) *netfile.Network {
 	network := vt.Ring(4, 1)
 	network.Links, network.Services = links, []netfile.Service{{Name: "x", From: "s0", To: "s1", Prefix: netip.MustParsePrefix("10.0.0.0/8")}}
-	n := oneHop{forwarding(t, network), t, census.New()}
+	return network
+}
+
+func newOneHop(t *testing.T, links ...netfile.Link) oneHop {
+	n := oneHop{forwarding(t, oneHopNetwork(links...)), t, census.New()}
 	n.lay(n.hop(0, "a"))
 	return n
 }

@@ -69,7 +69,8 @@ func (c *Counts) add(g grade, n int) {
 	*[...]*int{breach: &c.Breaches, down: &c.Down, dark: &c.Dark, unheard: &c.Unheard, unknown: &c.Unknown, unprotected: &c.Unprotected, spur: &c.Spurs, protected: &c.Protected}[g] += n
 	if g == breach || g == dark {
 		c.Down += n
-	} else if g == unheard {
+	}
+	if g == unheard {
 		c.Unknown += n
 	}
 }

@@ -8,8 +8,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/query/census"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/kit/entries"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	vt "github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -117,4 +119,17 @@ func TestAServiceIsNotCalledDownWhileABackupSkipsALinkThatHasLeftThePlan(t *test
 	n.is("unknown untraced s0:b")
 	n.Commit(n.S[0].Report(vt.Delete(backup)))
 	n.is("down rewired s0:")
+}
+
+func TestAnOldAgentsLostFilterStopsTheServicesThatStartThere(t *testing.T) {
+	for rules, want := range map[evidence.Rules]string{evidence.Rules4: "down filter_lost s0:", evidence.Rules5: "spur spur s0:a"} {
+		n := oneHop{vt.New(t, oneHopNetwork(wire("s0", "s1", "a", ""))), t, census.New()}
+		n.Rules = rules
+		for _, sw := range n.Boot().Connect().S {
+			n.Commit(sw.Report(vt.Set(entries.Forwards())))
+		}
+		n.lay(n.hop(0, "a"))
+		n.Commit(n.S[0].Report(vt.Set(segment.Condition{Kind: segment.FilterLost}.Entry().Flow())))
+		n.is(want)
+	}
 }

@@ -164,6 +164,9 @@ func (f *Fabric) Assess(s *plan.Service, c *Course, outcome func(crossing int) *
 		found.stop(NotHandedOver, s.From, "")
 	}
 	f.blamePort(&found, segment.FilterLost, s.From, cmp.Or(s.In.Port, foreign.HandOver))
+	if f.view.Rules() < evidence.Rules5 { // Until the upgrade is finalized, an agent may name no port for its ingress filter.
+		f.blamePort(&found, segment.FilterLost, s.From, "")
+	}
 	delivered = f.follow(&found, c, outcome)
 	f.blameCapacity(&found, s, c, Finding{State: Carrying, Why: NotRaised})
 	if end := c.Stops[len(c.Stops)-1].Switch; delivered && end != s.To {
