@@ -255,6 +255,8 @@ func (f *Fabric) blameSwitch(found *Finding, sw ident.Switch) {
 		found.stop(Revoked, sw, "")
 	case f.Restored(sw):
 		found.stop(NotBack, sw, "")
+	case !f.TakesRules(sw) && f.Has(sw, segment.TableFull, ""): // Its fixed flows do not fit.
+		found.stop(TableFull, sw, "")
 	case !f.TakesRules(sw):
 		found.stop(NotForwarding, sw, "")
 	}
