@@ -32,6 +32,8 @@ type tray struct {
 	unread time.Duration
 	// called is the server's address in what comes, and answered in the last that it sent.
 	called, answered netip.Addr
+	// heard is when the end that it last sent to had spoken, by the sender's word.
+	heard int64
 }
 
 func (t *tray) Serve(take func([]byte, transport.Ends)) error {
@@ -44,7 +46,7 @@ func (t *tray) Serve(take func([]byte, transport.Ends)) error {
 func (t *tray) Send(b []byte, ends transport.Ends) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.out, t.answered = append(t.out, packet{bytes.Clone(b), ends.Remote}), ends.Local
+	t.out, t.answered, t.heard = append(t.out, packet{bytes.Clone(b), ends.Remote}), ends.Local, ends.Arrived
 }
 
 func (t *tray) Close() error { return nil }
@@ -280,6 +282,18 @@ func TestAPathAsksEachPlanWhoItsHolderIs(t *testing.T) {
 		})
 		if sw != step.sw || listed != step.listed || asked != step.asked {
 			t.Errorf("%+v gives switch %d, %v, after %d questions", step, sw, listed, asked)
+		}
+	}
+}
+
+func TestAPathTellsTheSocketWhenItsClientLastSpoke(t *testing.T) {
+	p := newPair(t)
+	for _, ago := range []time.Duration{24 * time.Hour, 0} {
+		p.far.unread = ago
+		p.toServer(p.sent([]byte("a report")), here)
+		p.path.Send([]byte("a receipt"))
+		if got := time.Since(time.Unix(0, p.far.heard)).Round(24 * time.Hour); got != ago {
+			t.Errorf("it spoke %v ago, and the socket is told %v", ago, got)
 		}
 	}
 }

@@ -73,11 +73,12 @@ type Path struct {
 	mutedUntil atomic.Pointer[time.Time]
 
 	mu sync.Mutex
-	// local is the address that the client last called.
-	local  netip.Addr
-	next   uint64
-	window window
-	joiner joiner
+	// local is the address that the client last called, and arrived is when.
+	local   netip.Addr
+	arrived int64
+	next    uint64
+	window  window
+	joiner  joiner
 	// holderIs is the holder's number in the plan of that hash, unless the hash is zero.
 	holderIs ident.Switch
 	listedIn ident.Hash
@@ -121,7 +122,7 @@ func (s *Server) Serve(conn transport.UDPConn, handle func(p *Path, message []by
 		} else if p, part, opened := s.admit(conn, datagram, from); !opened {
 			s.rejected.Add(1)
 		} else if p != nil {
-			if message := p.take(part, from.Local); message != nil {
+			if message := p.take(part, from); message != nil {
 				handle(p, message)
 			}
 		}
@@ -276,16 +277,16 @@ func (p *Path) Send(message []byte) bool {
 }
 
 func (p *Path) write(datagram []byte) {
-	p.conn.Send(datagram, transport.Ends{Remote: p.remote, Local: p.local, Socket: p.socket})
+	p.conn.Send(datagram, transport.Ends{Remote: p.remote, Local: p.local, Socket: p.socket, Arrived: p.arrived})
 }
 
 // take returns the message that a part completes, or nil. It takes no part twice.
-func (p *Path) take(content part, local netip.Addr) []byte {
+func (p *Path) take(content part, from transport.Ends) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.window.admit(content.number) {
 		return nil
 	}
-	p.local = local
+	p.local, p.arrived = from.Local, from.Arrived
 	return p.joiner.add(content)
 }

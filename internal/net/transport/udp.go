@@ -20,7 +20,7 @@ type Ends struct {
 	Local  netip.Addr
 	// Socket picks one of a UDPConn's sockets. Any number will do.
 	Socket uint8
-	// Arrived is when a datagram reached the machine, in nanoseconds since 1970.
+	// Arrived is when a datagram reached the machine, in nanoseconds since 1970. In sending, it is of the last from that end.
 	Arrived int64
 }
 

@@ -21,6 +21,9 @@ const socketBuffer, maxSockets = 4 << 20, 64
 // readEvery is the time between looks at sockets that have traffic.
 const readEvery = time.Millisecond
 
+// aliveFor is how long an end counts as alive after its last datagram. A receipt follows its report well within that.
+const aliveFor = time.Second
+
 // busyUDP is read as a network card's driver reads: the first datagram wakes the reader, which then polls for as long as it
 // finds more. To be woken for a datagram costs several times as much as to handle it, so Go's poller is not shown the sockets.
 type busyUDP struct {
@@ -28,7 +31,9 @@ type busyUDP struct {
 	mu      sync.RWMutex
 	closed  bool
 	sockets []int
-	ipv6    bool
+	// spares is 1 if the last socket sends only what another has refused, and else 0.
+	spares int
+	ipv6   bool
 	// ready is an epoll set of the sockets. bell holds ready, rings only once for each wait, and is what Go's poller watches.
 	ready int
 	bell  *os.File
@@ -59,6 +64,9 @@ func (c *busyUDP) open(addr string, atLeast, bytes int) (err error) {
 			size, _ := unix.GetsockoptInt(c.sockets[0], unix.SOL_SOCKET, unix.SO_RCVBUF) // It has just been set.
 			buffered += size
 		}
+	}
+	if len(c.sockets) > 1 && !strings.HasSuffix(addr, ":0") {
+		c.spares = 1
 	}
 	return err
 }

@@ -62,7 +62,7 @@ func TestBurstsAndLoneDatagramsComeInOrderWithTheTimesOfTheirArrival(t *testing.
 }
 
 // The kernel charges a socket for datagrams to a dead neighbour until ARP gives up, which here it never does.
-func filledByDeadNeighbours(t *testing.T) (transport.UDPConn, *netns.Space) {
+func filledByDeadNeighbours(t *testing.T, sockets int) (transport.UDPConn, *netns.Space) {
 	space, err := netns.New()
 	if _, missing := exec.LookPath("ip"); err != nil || missing != nil {
 		t.Skip("it needs a network namespace and ip:", err, missing)
@@ -78,17 +78,17 @@ func filledByDeadNeighbours(t *testing.T) (transport.UDPConn, *netns.Space) {
 	`)
 	must.Get(space.Run(setUp))
 	var conn transport.UDPConn
-	must.Pass(t, space.Do(func() (err error) { conn, err = transport.BusyUDP("192.0.2.1:7401", 1, 0); return err }))
+	must.Pass(t, space.Do(func() (err error) { conn, err = transport.BusyUDP("192.0.2.1:7401", sockets, 0); return err }))
 	t.Cleanup(func() { must.Pass(t, conn.Close()) })
 	for i := range 20_000 {
 		dead := netip.AddrFrom4([4]byte{192, 0, 2, byte(2 + i%100)})
-		conn.Send(make([]byte, 1400), transport.Ends{Remote: netip.AddrPortFrom(dead, 1)})
+		conn.Send(make([]byte, 1400), transport.Ends{Remote: netip.AddrPortFrom(dead, 1), Socket: uint8(i % sockets)})
 	}
 	return conn, space
 }
 
 func TestSendingToDeadNeighboursNeverWaits(t *testing.T) {
-	conn, _ := filledByDeadNeighbours(t)
+	conn, _ := filledByDeadNeighbours(t, 1)
 	transport.WithSocket(conn, func(fd int) {
 		if held, room := must.Get(unix.IoctlGetInt(fd, unix.SIOCOUTQ)), must.Get(unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)); held < room/2 {
 			t.Errorf("the socket holds only %d bytes of %d, so it had no cause to wait", held, room)

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"strconv"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -100,7 +101,16 @@ func (b *batch) lend(take func([]byte, Ends)) {
 }
 
 // Send never waits, since datagrams to dead neighbours can fill the buffer for the seconds that ARP takes to give up.
+// The last of several sockets at one port then takes those for an end that has just spoken, and so is no dead neighbour.
 func (c *busyUDP) Send(datagram []byte, to Ends) {
+	usual := len(c.sockets) - c.spares
+	if !c.sendBy(c.sockets[int(to.Socket)%usual], datagram, to) && c.spares > 0 && time.Since(time.Unix(0, to.Arrived)) < aliveFor {
+		c.sendBy(c.sockets[usual], datagram, to)
+	}
+}
+
+// sendBy reports whether a socket has taken the datagram.
+func (c *busyUDP) sendBy(fd int, datagram []byte, to Ends) bool {
 	var name address
 	name.set(to.Remote, c.ipv6)
 	vector := unix.Iovec{Base: unsafe.SliceData(datagram)}
@@ -113,8 +123,9 @@ func (c *busyUDP) Send(datagram []byte, to Ends) {
 	}
 	header := unix.Msghdr{Name: &name[0], Namelen: uint32(len(name)), Iov: &vector, Iovlen: 1, Control: unsafe.SliceData(control)}
 	header.SetControllen(len(control))
-	if c.call(unix.SYS_SENDMSG, c.sockets[int(to.Socket)%len(c.sockets)], unsafe.Pointer(&header), unix.MSG_DONTWAIT, 0) == 0 && control != nil {
-		to.Local = netip.Addr{} // The machine may no longer have that address.
-		c.Send(datagram, to)
+	if c.call(unix.SYS_SENDMSG, fd, unsafe.Pointer(&header), unix.MSG_DONTWAIT, 0) > 0 {
+		return true
 	}
+	to.Local = netip.Addr{} // The machine may no longer have that address.
+	return control != nil && c.sendBy(fd, datagram, to)
 }
