@@ -33,4 +33,4 @@ Tags are hashes under a seed that controllers and readers have, and switches mus
 | The founding plan's body, which has a nonce; or the change that brings rules 4, with its signatures | Chosen. No switch is sent either. |
 
 The record is padded to a page, so that it shares none. It has the only key whose second bit is set, so no search for an absent key ends at it. A test asks for a proof in every other area.
-The seed never changes. Whoever has once had a reader's key can compute tags, and still needs a switch to send from.
+Whoever has a reader's key can compute tags, and still needs a switch to send from. So the end of a key [renews the seed](renewing-tags.md).

@@ -12,8 +12,7 @@ These have none. Each needs a test that is expected to fail, and then a fix or a
 | | A recovery with too few survivors loses changes, and removed keys return unless a receipt names them. | [recovery-revives-removed-key](bugs/recovery-revives-removed-key.md) |
 | Leak | A filter with a wrong zone, a group or a `learn` mixes tenants' connections until the agent sees it. | [pipeline-zones](pipeline-zones.md) |
 | | No policy stops a path whose ends and waypoints hear nothing. In the upgrade from the seventh release, no path is repaired or removed until its switches are moved. | [limits](../docs/reference/limits.md) |
-| | An appliance's VLAN passes to another tenant after 4,094 uses, or a power cut. | [appliance-vlan-passes-to-another](bugs/appliance-vlan-passes-to-another.md) |
-| | Two classes of one owner can collide, and share a forbidden backup for a commit. | [shared-class-opens-backup](bugs/shared-class-opens-backup.md) |
+| | An appliance's VLAN can pass to another tenant after a power cut that follows a burst of new tenants. | [appliance-vlan-passes-to-another](bugs/appliance-vlan-passes-to-another.md) |
 | | On the kernel's datapath, a firewall whose daemon is dead passes what it has cached. | the README at e20d7b77 |
 | Attack | A thief of a switch's key silences it, and sends into the legs that it carried. A tap learns a link's token. Five removed keys can halt a recovered cluster. Forged handshakes keep switches out. | [threat model](../docs/threat-model.md) |
 | | A forger that also jammed was once not convicted. | [record-check-of-source-routes](record-check-of-source-routes.md) |

@@ -14,6 +14,8 @@ An appliance that tracks connections by VLAN would have applied one tenant's to 
 | A VLAN from a hash of the tenant | Two of 100 tenants would often collide, and could swap. A VLAN that is given up would not rest. |
 | All the tickets in the database | Up to 4,094 entries would be rewritten for each new tenant. |
 
-**What is left.** After 4,094 numbers the count comes round, and a reboot can again give out a VLAN that was just in use. So can a power cut that loses the count's last write. Connections through the appliance do not outlast a reboot of the switch.
+**When the count comes round.** After 4,094 numbers it could come to a VLAN that had just been given up, or that was in use before a reboot. Now such a VLAN misses one turn. The database keeps the set of those, of up to 512 bytes, with the count.
 
-**Test.** `lab/cases/ovs/appliance-vlan-passes-to-another`.
+**What is left.** If no other VLAN is free, one that rests is given out. The count's write is synced, but comes beside the flows, so a power cut just after more than 16 new tenants can lose it. Connections through the appliance do not outlast a reboot of the switch.
+
+**Tests.** `lab/cases/ovs/appliance-vlan-passes-to-another`, and `TestNoTenantGetsTheVLANThatAnotherHasJustHad` in internal/switches/pipeline.

@@ -1,6 +1,6 @@
 # A bundle is opened at one end while the other is still shut
 
-**Open. Found by** a model, with seed 81035 of `TestNoMixtureOfDecisionsMisleadsAPacketAndAllSettles`: 1 of the 400 from 81000.
+**Found by** a model, with seed 81035 of `TestNoMixtureOfDecisionsMisleadsAPacketAndAllSettles`: 1 of the 400 from 81000.
 
 **How it shows.** Both ends have shut every link of a bundle, and a path goes round it on a backup. The doubt ends, one end opens first, and the path's packets are dropped at the other.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A single link [stays shut for a working path](both-ends-wait-to-open.md). But the view takes a bundle of shut links to lose its packets, though the switch takes the backup. So the path counts as broken, and its status says so.
 
-**Tried.** Having that guard look at a bundle's links changes nothing by itself. The view would first have to leave shut links out of a bundle's members, which every reader of the status shares.
+**Fix.** The view leaves out of a bundle the links that its switch has shut, as the switch does, and that guard looks at each of a bundle's links. The second alone changed nothing.
 
-**Test.** `TestOpeningABundleAtOneEndStopsNoPathOnItsBackup` in internal/controller/paths, which is expected to fail.
+**Test.** `TestOpeningABundleAtOneEndStopsNoPathOnItsBackup` in internal/controller/paths.

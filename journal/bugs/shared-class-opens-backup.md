@@ -10,4 +10,7 @@
 
 **Rejected.** Numbering the classes in the view would be exact for lists of what to avoid. But a path with a cost or a partner needs a class of its own, and 32 bits cannot hold a service's number and a serial.
 
+**Open.** `TestAPathTakesNoLateBackupThatWasDecidedForAnotherOfItsClass` shows what is left, and is expected to fail. It takes a pair of lists that was searched for, or a chance of about 1 in 2^27 for each pair, or 2^19 from the sixteenth application on. Two paths with a `max_cost` have [three bits fewer](../one-backup-a-leg.md).
+No rule of the deriver can close it. A switch tells backups apart by the class alone, and a decision may be taken at any later time, so the version at which the second service starts is the same whether or not one is on its way. A fix needs classes that never collide, and so a wider header, or a word from every switch of a path before its turn. Neither was built.
+
 **Tests.** `TestAPathTakesNoBackupThatWasLaidForAnotherOfItsClass` and `TestNoTwoOwnersShareAClass` in internal/controller/paths.

@@ -216,8 +216,8 @@ func (w *worker) serve(ctx context.Context, a sink) error {
 	mend := func(ctx context.Context) (*layout.Layout, error) {
 		found, err := w.Switch.Mend(ctx, w.ports.wantedBFD())
 		wake.Signal(w.shieldDue)
-		if last := uint16(w.lastZone.Load()); err == nil && last != 0 && last != found.LastZone {
-			err = w.Switch.KeepLastZone(ctx, last)
+		if zones := w.zones.Load(); err == nil && zones != nil && *zones != found.Zones {
+			err = w.Switch.KeepZones(ctx, *zones)
 		}
 		return found, err
 	}

@@ -95,10 +95,10 @@ func TestAServiceWhoseHandOverIsLostIsHeldUntilThatIsBack(t *testing.T) {
 
 func TestTheZonesFromBeforeAnApplianceAreCounted(t *testing.T) {
 	w := &worker{program: newProgram(pipeline.Tickets{LastWaypoint: 3}), ports: newPorts(0, nil, nil)}
-	if w.reserveZones(3); w.lastZone.Load() != 0 {
+	if w.reserveZones(3); w.zones.Load() != nil {
 		t.Error("a boot with no tenant moves the count")
 	}
-	if w.reserveZones(0); w.lastZone.Load() <= 3 {
-		t.Errorf("the database is to keep %d", w.lastZone.Load())
+	if w.reserveZones(0); w.zones.Load().Last <= 3 {
+		t.Errorf("the database is to keep %d", w.zones.Load().Last)
 	}
 }

@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -37,8 +36,8 @@ type worker struct {
 	unlaid, conditions map[string]bool
 	// waypointFails says that it has failed a rule, and has not been mended since.
 	waypointFails bool
-	// lastZone is for the database to keep, or 0.
-	lastZone atomic.Uint32
+	// zones is for the database to keep, or nil.
+	zones atomic.Pointer[layout.Zones]
 	// hostOpen says that the switch's own Linux is not known to be kept off the adopted ports. shieldDue wakes what keeps it off.
 	hostOpen  atomic.Bool
 	shieldDue chan struct{}
@@ -119,10 +118,12 @@ func (w *worker) pass(ctx context.Context, s *session, first bool) (contested bo
 // prepare compiles, and does what must come before the flows.
 func (w *worker) prepare(s *session, news update, here *site, first bool) error {
 	p := w.program
-	p.sw.Tickets.LastWaypoint = cmp.Or(p.sw.Tickets.LastWaypoint, here.LastZone)
+	if t := &p.sw.Tickets; t.LastWaypoint == 0 {
+		t.LastWaypoint, t.Resting = here.Zones.Last, here.Zones.Used
+	}
 	reissued, err := p.update(news, here.pipeline())
 	if w.holder.set(&p.handed); here.Appliance {
-		w.reserveZones(here.LastZone)
+		w.reserveZones(here.Zones.Last)
 	}
 	for err == nil && len(p.fresh) > 0 {
 		if err = s.control.FlushZone(p.fresh[0]); err == nil {
@@ -151,13 +152,15 @@ func (w *worker) state() state {
 	return s
 }
 
-// reserveZones keeps the database's count of zones ahead of the tickets'. A run with no state goes on from there, and so does not give
+// reserveZones keeps the database's count of zones ahead of the tickets'. A run with no state goes on from there, past those that were in use, and so does not give
 // one tenant the VLAN that another has just had. The count moves in strides, since each write has ovs-vswitchd read its settings anew.
 func (w *worker) reserveZones(kept uint16) {
 	const stride = 16
 	// Zones from before the appliance came are its VLANs too.
 	given := w.program.sw.Tickets.LastWaypoint
-	if last := (uint32(given)/stride + 2) * stride; (len(w.program.fresh) > 0 || given != kept) && w.lastZone.Swap(last) != last {
+	last, was := (given/stride+2)*stride, w.zones.Load()
+	if (len(w.program.fresh) > 0 || given != kept) && (was == nil || was.Last != last) {
+		w.zones.Store(&layout.Zones{Last: last, Used: w.program.sw.Tickets.Used()})
 		wake.Signal(w.ports.databaseDue)
 	}
 }

@@ -115,8 +115,14 @@ type Layout struct {
 	HandoverFiltered bool
 	// Appliance says that the waypoint has one, even if its ports have been released.
 	Appliance bool
-	// LastZone is what [Switch.KeepLastZone] was last given.
-	LastZone uint16
+	// Zones is what [Switch.KeepZones] was last given.
+	Zones Zones
+}
+
+// Zones says how far the waypoint's have been given out, and which were in use or resting by then.
+type Zones struct {
+	Last uint16
+	Used pipeline.VLANs
 }
 
 // Port is an adopted one.
@@ -139,6 +145,7 @@ type record struct {
 	HandoverFiltered bool   `json:",omitempty"`
 	Appliance        bool   `json:",omitempty"`
 	LastZone         uint16 `json:",omitempty"`
+	UsedZones        []byte `json:",omitempty"`
 	// Last is the highest number that has ever been given.
 	Last  openflow.PortNumber
 	Ports map[string]adoption

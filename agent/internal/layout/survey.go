@@ -91,7 +91,8 @@ func (s *survey) layout() Layout {
 		l.TwoTags = limit != 1
 	}
 	l.Offloads = strings.EqualFold(s.root.OtherConfig["userspace-tso-enable"], "true")
-	l.LastZone, l.Operator, l.OperatorsPorts = s.record.LastZone, s.record.Operator, map[openflow.PortNumber]string{}
+	copy(l.Zones.Used[:], s.record.UsedZones)
+	l.Zones.Last, l.Operator, l.OperatorsPorts = s.record.LastZone, s.record.Operator, map[openflow.PortNumber]string{}
 	l.Bridges = make(map[string]string, len(s.interfaces))
 	for name, i := range s.interfaces {
 		if l.Bridges[name] = i.bridge; i.isCairnsPatch() {

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -141,10 +142,10 @@ func (sw Switch) FilterHandover(ctx context.Context, filtered bool) error {
 	})
 }
 
-// KeepLastZone records how far the waypoint's zones have been given out. They are VLANs at its appliance, whose memory outlasts the switch's boot.
-func (sw Switch) KeepLastZone(ctx context.Context, last uint16) error {
+// KeepZones records how far the waypoint's zones have been given out. They are VLANs at its appliance, whose memory outlasts the switch's boot.
+func (sw Switch) KeepZones(ctx context.Context, zones Zones) error {
 	_, _, err := sw.change(ctx, func(s *survey, _ *edit) error {
-		s.record.LastZone = last
+		s.record.LastZone, s.record.UsedZones = zones.Last, bytes.TrimRight(zones.Used[:], "\x00")
 		return nil
 	})
 	return err

@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/adjacency"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -428,6 +429,27 @@ func constrain(n *netfile.Network) {
 	for i := range *numPairs {
 		a, b := &n.Services[*numAvoiding+2*i], &n.Services[*numAvoiding+2*i+1]
 		b.From, b.To, a.DiverseFrom, b.DiverseFrom = a.From, a.To, b.Name, a.Name
+	}
+}
+
+// BenchmarkRenewal lays a preset's services, and removes a reader's key. Run it with -benchtime 1x -v.
+func BenchmarkRenewal(b *testing.B) {
+	network := must(gen.Generate(*preset, *stormSeed, gen.Overrides{Services: numServices, Seconds: new(1), Bandwidth: *sold})).Network
+	constrain(network)
+	for b.Loop() {
+		s := newStorm(b, network, plan.DefaultRate)
+		s.every = *everyTicks
+		s.rest("laying", 2*time.Minute)
+		key := keys.FromSeed[keys.Reader]([32]byte{1}).Public().Bytes()
+		for _, access := range []*pb.PlanAccess{{Key: key, Role: plan.Reader, Name: "visitor"}, {Key: key}} {
+			s.commit([]*evidence.Entry{s.Change(&pb.PlanEdit{Access: []*pb.PlanAccess{access}})})
+		}
+		s.rest("renewing", 10*time.Minute)
+		stale := 0
+		for _, decided := range s.tables {
+			stale += len(slices.DeleteFunc(decided.Table().Rules, func(r segment.Rule) bool { return r.Arrival == nil || r.Chain.Renewals() > 0 }))
+		}
+		b.ReportMetric(float64(stale), "old-tags")
 	}
 }
 

@@ -198,15 +198,13 @@ func TestTheOldChainStaysForASecondAfterTheTurnIsReported(t *testing.T) {
 	}
 }
 
-// A class is a hash, so two of one owner's lists of what to avoid can have the same.
-func TestAPathTakesNoBackupThatWasLaidForAnotherOfItsClass(t *testing.T) {
-	links := "a-z a-c c-z a-d:20 d-z:20"
+// A class is a hash, so two of one owner's lists of what to avoid can have the same. Of these, the first has d and the second c.
+func twoOfOneClass(t *testing.T, links string) (w *world, first, second *pb.ServiceConstraints) {
 	for i := range 16 {
 		links += fmt.Sprintf(" z-q%02d", i)
 	}
-	w := laid(t, links, "")
+	w = laid(t, links, "")
 	f, s, seen := fabric.New(w.View), *w.pay(), map[segment.Class]*pb.ServiceConstraints{}
-	var first, second *pb.ServiceConstraints
 	for bits := 0; first == nil; bits++ {
 		second = &pb.ServiceConstraints{AvoidSwitches: []string{[]string{"d", "c"}[bits>>16]}}
 		for i := range 16 {
@@ -221,6 +219,28 @@ func TestAPathTakesNoBackupThatWasLaidForAnotherOfItsClass(t *testing.T) {
 			first = seen[class]
 		}
 	}
+	return w, first, second
+}
+
+func TestAPathTakesNoLateBackupThatWasDecidedForAnotherOfItsClass(t *testing.T) {
+	w, first, second := twoOfOneClass(t, "a-m m-z m-c c-z m-d:20 d-z:20")
+	m := w.device("m")
+	var late *letter
+	for w.putPay("z", first); late == nil; w.deliver() {
+		w.report(paths.Tick, 1)
+		if w.decide(nil); len(m.inbox) > 0 && len(m.inbox[0].change.Set) > 0 {
+			late, m.deaf = m.inbox[0], true
+		}
+	}
+	w.edit(&pb.PlanEdit{Services: []*pb.PlanService{w.service("second", "11.0.0.0/8", "a", "z", second)}})
+	w.tick()
+	m.deaf, w.cut[w.link("m", "z")] = false, true
+	w.take(m, late)
+	known.Wrong(t, "shared-class-opens-backup", w.way(w.View.Plan().Services()[1]), "", "a m c z")
+}
+
+func TestAPathTakesNoBackupThatWasLaidForAnotherOfItsClass(t *testing.T) {
+	w, first, second := twoOfOneClass(t, "a-z a-c c-z a-d:20 d-z:20")
 	w.putPay("z", first)
 	w.settle()
 	w.edit(&pb.PlanEdit{Services: []*pb.PlanService{w.service("second", "11.0.0.0/8", "a", "z", second)}})

@@ -49,14 +49,16 @@ func (w *work) quarantine() (steps []step) {
 // sparesDeadEnd reports whether an entry that shuts a link keeps a working path on its backup, while the neighbour would lose its packets:
 // it has the link shut too, or no way on for them.
 func (x *index) sparesDeadEnd(sw ident.Switch, e segment.Entry) bool {
+	item, _ := e.Item() // It was checked when it was filed.
+	links := x.Links(sw, item.(segment.Members).Adjacency)
 	return slices.ContainsFunc(x.stations[sw].turns, func(t keyedTurn) bool {
-		if !x.passages[t.id].Carries() || (segment.Members{Adjacency: t.Hop}).Entry() != e ||
+		if !x.passages[t.id].Carries() || len(links) == 0 || !slices.Contains(x.Links(sw, t.Hop), links[0]) ||
 			!slices.ContainsFunc(x.presentUsers(x.turns.at(t.id)), func(id serviceID) bool { return x.services.at(id).works }) {
 			return false
 		}
 		peer, _, _ := x.Hop(sw, t.Hop)
 		_, onward, _ := x.Hop(peer, t.Next)
-		back := segment.Members{Adjacency: x.Numbers(peer, x.Links(sw, t.Hop)[0]).Own}
+		back := segment.Members{Adjacency: x.Numbers(peer, links[0]).Own}
 		return x.shut.has(fabric.Place{Switch: peer, Key: back.Entry().Key}) || x.passages[t.id].Way == fabric.RoundSwitch && !onward.Carries()
 	})
 }

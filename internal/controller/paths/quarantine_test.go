@@ -178,5 +178,13 @@ func TestOpeningABundleAtOneEndStopsNoPathOnItsBackup(t *testing.T) {
 	w.expect("y a b z")
 	w.device("y").deaf, w.device("z").deaf = true, true
 	w.tick()
-	known.Bug(t, "opened-bundle-meets-shut-end", "working paths stopped", w.down(), 1)
+	w.expect("y a b z")
+	w.device("y").deaf, w.device("z").deaf = false, false
+	for range 100 {
+		if w.tick(); w.down() > 0 {
+			t.Fatal("packets are lost while the ends open")
+		}
+	}
+	w.expectShut("")
+	w.expect("y a z")
 }

@@ -148,7 +148,9 @@ func (f *Fabric) Hop(sw ident.Switch, a segment.Adjacency) (peer ident.Switch, _
 	if f.hops[i].state == unread {
 		state := Down
 		for _, id := range f.Members(sw, a) {
-			state = max(state, f.LinkState(id))
+			if !f.shuts(sw, id) { // The switch takes another member, or a backup.
+				state = max(state, f.LinkState(id))
+			}
 		}
 		f.hops[i].state = state
 	}

@@ -290,6 +290,25 @@ func TestTheFirstTenantsAtAWaypointGetVLANs(t *testing.T) {
 	}
 }
 
+// The count has come round, to just before the VLANs of the first tenants.
+func TestNoTenantGetsTheVLANThatAnotherHasJustHad(t *testing.T) {
+	rules := edge(4).Table.Rules
+	for i := range rules {
+		rules[i].Filter = &segment.Inspection{Tenant: [16]byte{byte(i)}}
+	}
+	first, _ := Tickets{}.For(rules[:2])
+	first.LastWaypoint = maxVLAN
+	left, _ := first.For(nil)
+	for name, tickets := range map[string]Tickets{"they have left": left, "a reboot": {LastWaypoint: maxVLAN, Resting: first.Used()}} {
+		next, _ := tickets.For(rules[2:])
+		for _, ticket := range next.Latest {
+			if vlan, has := ticket.VLAN(); has && vlan <= 2 {
+				t.Errorf("after %s, another gets the VLAN %d", name, vlan)
+			}
+		}
+	}
+}
+
 func BenchmarkCompile5000Rules(b *testing.B) {
 	sw := edge(5000)
 	for b.Loop() {

@@ -32,6 +32,34 @@ type Tickets struct {
 	LastWaypoint, LastScreen uint16
 	// Secret is a random number, by which [Mask] scrambles addresses. The driver draws it once.
 	Secret uint64
+	// Resting has the VLANs that have been given up since their turn last came. Each misses one, as an appliance may still have its connections.
+	Resting VLANs
+}
+
+// VLANs is a set of an appliance's.
+type VLANs [maxVLAN/8 + 1]byte
+
+// put adds the VLAN of a waypoint's zone, if it has one, or removes it. It reports whether the set had it.
+func (s *VLANs) put(zone uint16, in bool) (had bool) {
+	n, has := Ticket{Zone: zone}.VLAN()
+	if !has {
+		return false
+	}
+	bit := byte(1) << (n % 8)
+	had, s[n/8] = s[n/8]&bit != 0, s[n/8]&^bit
+	if in {
+		s[n/8] |= bit
+	}
+	return had
+}
+
+// Used returns the VLANs that are to rest if the tickets are lost.
+func (t *Tickets) Used() VLANs {
+	used := t.Resting
+	for _, latest := range t.Latest {
+		used.put(latest.Zone, true)
+	}
+	return used
 }
 
 // The zones below 32768 are left to the operator. Cairn's are numbered from 1, above one of two bases.
@@ -60,7 +88,7 @@ func visitOf(r *segment.Rule, screen bool) (v Visit, visits bool) {
 // For returns the tickets for a switch's rules, and the zones that have a new tenant. A rule keeps the ticket that it has.
 // Numbers are given out in turn, so one that was given up rests for as long as it can: a packet may still bear it.
 func (t Tickets) For(rules []segment.Rule) (next Tickets, fresh []uint16) {
-	next = Tickets{map[Visit]Ticket{}, map[Tenancy]Ticket{}, t.LastWaypoint, t.LastScreen, t.Secret}
+	next = Tickets{map[Visit]Ticket{}, map[Tenancy]Ticket{}, t.LastWaypoint, t.LastScreen, t.Secret, t.Resting}
 	zones, taken := map[uint16]bool{}, map[Ticket]bool{}
 	for _, latest := range t.Latest {
 		zones[latest.Zone] = true
@@ -95,17 +123,22 @@ func (t Tickets) For(rules []segment.Rule) (next Tickets, fresh []uint16) {
 			}
 		}
 	}
+	for tenancy, latest := range t.Latest {
+		if _, stays := next.Latest[tenancy]; !stays {
+			next.Resting.put(latest.Zone, true)
+		}
+	}
 	return next, fresh
 }
 
 func (t *Tickets) newZone(screen bool, taken map[uint16]bool) (zone uint16, found bool) {
-	base, last, limits := uint16(waypointZones), &t.LastWaypoint, []uint16{maxVLAN, maxZones}
+	base, last, limits := uint16(waypointZones), &t.LastWaypoint, []uint16{maxVLAN, maxVLAN, maxZones} // The second round finds those that rested.
 	if screen {
-		base, last, limits = screenZones, &t.LastScreen, limits[1:]
+		base, last, limits = screenZones, &t.LastScreen, limits[2:]
 	}
 	for _, limit := range limits {
 		for i := range limit {
-			if n := (*last+i)%limit + 1; !taken[base+n] {
+			if n := (*last+i)%limit + 1; !taken[base+n] && !t.Resting.put(base+n, false) {
 				*last = n
 				return base + n, true
 			}
