@@ -113,7 +113,7 @@ func (x *index) countGates(switches []ident.Switch) {
 
 // advance moves to a version that the fabric reaches.
 func (x *index) advance(v *view.View) {
-	old := x.View()
+	old, first := x.View(), x.FirstSerial()
 	news := x.Advance(v, cores.Spread)
 	x.plan = v.Plan()
 	if news.Reloaded {
@@ -141,6 +141,9 @@ func (x *index) advance(v *view.View) {
 	x.refile(news.Entries)
 	x.noteBackups(news.Entries)
 	x.noteRights(old)
+	if x.FirstSerial() != first {
+		x.noteRenewal()
+	}
 	if old.Plan().Hash() != x.plan.Hash() || news.Reloaded {
 		x.replan(old.Plan(), news)
 	}

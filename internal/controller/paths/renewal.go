@@ -1,10 +1,10 @@
 package paths
 
 import (
+	"math"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
-	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
 // When a key ends, the view renews the seed of the tags. A chain of a former seed is stale. It carries until its service's turn for a
@@ -13,18 +13,33 @@ import (
 // stale reports whether a chain has tags, and they are of a former seed.
 func (b *book) stale(c *fabric.Chain) bool { return len(c.Stops) > 1 && c.Serial < b.FirstSerial() }
 
-// staleEnds returns the removal of the rules by which the stale chains end their legs.
-func (b *book) staleEnds() (steps []step) {
-	add := func(c *fabric.Chain) {
-		if c != nil && b.stale(c) {
-			steps = append(steps, slices.DeleteFunc(removals(c), func(s step) bool { return segment.KindOf(s.Key) != segment.KindArrival })...)
+// arrivals yields the chains that may stay and have a rule that ends a leg, each with the stop of such a rule.
+func (b *book) arrivals(yield func(*fabric.Chain, int) bool) {
+	for _, c := range append([]*fabric.Chain{b.current}, b.others...) {
+		for i := 1; c != nil && i < len(c.Rules); i++ {
+			if c.Rules[i] != nil && !yield(c, i) {
+				return
+			}
 		}
 	}
-	add(b.current)
-	for _, c := range b.others {
-		add(c)
+}
+
+func (b *book) eldest() uint64 {
+	serial := uint64(math.MaxUint64)
+	for c := range b.arrivals {
+		serial = min(serial, c.Serial)
 	}
-	return steps
+	return serial
+}
+
+// noteRenewal touches the services on whose verdicts one bears. The rest are many, and wait for their reviews.
+func (x *index) noteRenewal() {
+	x.adopt(func(uint32) bool { return true })
+	for s := range x.allServices() {
+		if !s.works || x.limited && s.Bandwidth != 0 {
+			x.touch(s)
+		}
+	}
 }
 
 // expire has the switches take no more of the stale tags of services that have long been down, and so can get no new chain.
@@ -38,7 +53,7 @@ func (w *work) expire() {
 	w.allow(mapped(w.fairly(due)[:min(len(due), 4*w.allowance)], w.expired), w.allowance)
 }
 
-func (w *work) expired(s *service) []step {
+func (w *work) expired(s *service) (steps []step) {
 	b := w.book(s)
 	if w.Restored(s.From) || w.outOfSight(s) || w.awaits(b) {
 		return nil
@@ -48,5 +63,10 @@ func (w *work) expired(s *service) []step {
 			return nil
 		}
 	}
-	return slices.DeleteFunc(b.staleEnds(), func(s step) bool { return w.stations[s.sw].isolated })
+	for c, i := range b.arrivals {
+		if sw := c.Stops[i].Switch; b.stale(c) && !w.stations[sw].isolated {
+			steps = append(steps, removal(sw, c.Rules[i].Entry))
+		}
+	}
+	return steps
 }

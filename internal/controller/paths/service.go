@@ -2,6 +2,7 @@ package paths
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
@@ -50,8 +51,8 @@ type verdict struct {
 	unfinished, retired bool
 	// misclassed says that its chain still takes the backups of a former class, or is policed at a former rate.
 	misclassed bool
-	// stale says that some switch takes its packets by a tag of a former seed.
-	stale bool
+	// eldest is the least serial of the chains by whose tags some switch takes its packets.
+	eldest uint64
 	// costed says that its constraints bound its cost.
 	costed bool
 	// begun says that one of a pair has a next step that takes no search.
@@ -78,7 +79,7 @@ type agenda struct {
 	// broken has those that do not deliver, or must leave a link.
 	broken                             []need
 	moving, untidy, unsure, misclassed set[*service]
-	// stranded has the stale ones that do not deliver.
+	// stranded has those with a stale chain that do not deliver.
 	stranded set[*service]
 	toJudge  []*service
 	// shaken has those for which what follows from their passages is to be worked out again.
@@ -179,13 +180,13 @@ func (x *index) trace(s *service) judgement {
 
 func (x *index) judge(s *service) (j judgement) {
 	if s.removed {
-		return judgement{verdict: verdict{barred: true}}
+		return judgement{verdict: verdict{barred: true, eldest: math.MaxUint64}}
 	}
 	b := x.book(s)
 	j.condemned, j.roles, j.barred, j.class = b.condemned, netfile.SetOf(b.Roles...), b.Breach != lawful.None, segment.Unprotected
 	j.unfinished, j.retired = len(b.staged()) > 0, b.ingress != nil && len(b.others) > len(b.staged())
 	j.begun = s.paired && (len(b.staged()) > 0 || b.current == nil && (b.ingress == nil || !b.entered.Parked()))
-	j.stale = len(b.staleEnds()) > 0
+	j.eldest = b.eldest()
 	j.costed = b.Limits != nil && b.Limits.MaxCost > 0
 	j.unsure = b.entered != nil && !b.entered.Parked() && (j.costed || s.paired)
 	if x.limited && s.Bandwidth != 0 {
@@ -285,7 +286,7 @@ func (x *index) enlist(s *service) {
 	x.untidy.put(s, s.retired)
 	x.misclassed.put(s, s.misclassed)
 	x.unsure.put(s, s.unsure)
-	x.stranded.put(s, s.stale && !s.works)
+	x.stranded.put(s, !s.works && s.eldest < x.FirstSerial())
 	x.enqueue(s)
 	if s.duplex != nil {
 		x.unled.put(s.duplex, true)

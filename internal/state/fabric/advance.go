@@ -50,9 +50,9 @@ func recordOf(raw []byte) Record {
 	return Record{string(value), date, true}
 }
 
-// Reaches reports whether Advance can move a loaded fabric to a version: it has the same rules and seed, and all the same switches.
+// Reaches reports whether Advance can move a loaded fabric to a version: it has the same rules, and all the same seeds and switches.
 func (f *Fabric) Reaches(v *view.View) bool {
-	seed, _ := v.Seed()
+	seed, _ := v.SeedAfter(f.renewals)
 	for sw := 0; sw < len(f.names) && v.Plan().Hash() != f.plan.Hash(); sw++ {
 		if nameOf(v.Plan().Switch(ident.Switch(sw))) != f.names[sw] {
 			return false
@@ -105,6 +105,8 @@ func (f *Fabric) Advance(v *view.View, spread Spread) (news News) {
 	f.view, f.plan = v, v.Plan()
 	replanned := old.Plan().Hash() != f.plan.Hash()
 	if replanned {
+		f.seed, _ = v.Seed()
+		f.renewals = v.Renewals()
 		f.policies, f.spurs, f.ports.anyRevoked = new(sync.Map), new(sync.Map), anyRevoked(f.plan)
 	}
 	for _, d := range f.differences(old, spread, true) {

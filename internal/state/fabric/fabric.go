@@ -66,9 +66,9 @@ func Cautious(v *view.View) *Fabric {
 // View returns the version.
 func (f *Fabric) View() *view.View { return f.view }
 
-// seedAfter returns the seed that so many renewals gave. A rule may name any number.
+// seedAfter returns the seed that so many renewals gave.
 func (f *Fabric) seedAfter(renewals uint32) ident.Hash {
-	if renewals >= f.renewals {
+	if renewals >= f.renewals { // No rule that names a later one is genuine.
 		return f.seed
 	}
 	seed, _ := f.view.SeedAfter(renewals)

@@ -118,7 +118,10 @@ func (id Identity) hash(number uint32, c *segment.Chain, last byte) uint64 {
 }
 
 // FirstSerial returns the least of a chain whose tags are from the newest seed. An earlier chain only carries until it is replaced.
-func (id Identity) FirstSerial() uint64 { return segment.FirstSerial(id.of.renewals) }
+func (id Identity) FirstSerial() uint64 { return id.of.FirstSerial() }
+
+// FirstSerial is that of any service.
+func (f *Fabric) FirstSerial() uint64 { return segment.FirstSerial(f.renewals) }
 
 // Leg returns the one that starts at a stop of a chain, under the service's present or former number.
 func (id Identity) Leg(number uint32, c *segment.Chain, stop int) segment.Leg {
@@ -134,6 +137,7 @@ func (id Identity) Stop(sw ident.Switch, r *segment.Rule) (stop int, ok bool) {
 	}
 	switch last := len(stops) - 1; {
 	case stop > last || stops[stop].Switch != sw || stops[0].Switch != s.From || stops[last].Switch != s.To && s.Out.Port != "" || (stop == last) != (r.Deliver != nil):
+	case r.Chain.Renewals() > id.of.renewals:
 	case r.Payload.Prefix != s.Prefix || r.Chain.From != circuit(s.In) || r.Ingress != nil && *r.Ingress != r.Chain.From:
 	case r.Arrival != nil && *r.Arrival != id.Leg(r.Service, &r.Chain, stop-1):
 	case r.Deliver != nil:
