@@ -119,3 +119,19 @@ func TestARenewalStopsNoPathWhoseIngressForwardsWithNoAgent(t *testing.T) {
 	clear(w.cut) // It was only reported.
 	w.expect("a f1 z")
 }
+
+func TestAServiceReturnsAfterARecoveryThatLosesARenewal(t *testing.T) {
+	w := laid(t, twoFirewalls, "firewall")
+	backup := w.View
+	w.dismiss(1)
+	w.settle()
+	lost := w.tags()
+	w.restore(backup)
+	for _, sw := range []string{"z", "f1", "f2", "a"} {
+		w.comeBack(sw)
+	}
+	w.settle()
+	if w.expect("a f1 z"); w.takesAny(lost) {
+		t.Errorf("the lost versions' tags were %x, and there are %x", lost, w.tags())
+	}
+}

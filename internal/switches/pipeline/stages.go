@@ -44,7 +44,7 @@ var Stages = [...]struct{ Name, Job string }{
 	Untagged: {"Untagged", "Delivers a line's frame to an untagged circuit, unless it has a tag."},
 	Read:     {"Read", "Reads four more bits of the path, or removes a header that is used up."},
 	Choose:   {"Choose", "Picks a live link of the adjacency that has been read."},
-	Backup:   {"Backup", "Wraps a packet whose adjacency has no live link in the hops of a backup. During a false alarm of BFD, a flow that lapses in 2 s keeps it on the link."},
+	Backup:   {"Backup", "Wraps a packet whose adjacency has no live link in the hops of a backup, and ends its protection if it has a `max_cost`. During a false alarm of BFD, a flow that lapses in 2 s keeps it on the link."},
 	Send:     {"Send", "Stamps a packet with the link's token, and sends it."},
 	Fresh:    {"Fresh", "Passes an IP packet on to Start, unless a service has delivered it and a LAN has flooded it back."},
 	Legible:  {"Legible", "Passes an IP packet from Claim to Fresh, unless it shows no protocol. The bridge may then have misread its destination too."},
