@@ -26,6 +26,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Disks, membership and recovery
 
+- [losses-with-no-fix](losses-with-no-fix.md): Why an old disk, an old copy and a recovery with too few survivors cannot always be caught.
 - [catch-up-on-narrow-links](catch-up-on-narrow-links.md): A catch-up's window follows the delay of its answers.
 - [one-meaning-of-saved](one-meaning-of-saved.md): A receipt waits for five disks, as reads and writes do.
 - [deciding-an-order](deciding-an-order.md): The survivors' signed words decide whether a recovery order is entered or withdrawn.
@@ -73,6 +74,10 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Forwarding
 
+- [status-needs-a-witness](status-needs-a-witness.md): A link counts only while an end would report its loss.
+- [renewing-tags](renewing-tags.md): The end of a key renews the tags' seed. Keeping it from readers was not built.
+- [one-backup-a-leg](one-backup-a-leg.md): How several backups stay within one cost.
+- [late-steps](late-steps.md): Why neither an expiry nor a condition ends the late steps that are left.
 - [judging-the-way-there](judging-the-way-there.md): The egress is asked about a probe whose answer was lost.
 - [counting-each-packet-once](counting-each-packet-once.md): Totals by the flow's key, last counts, and a file for the next run.
 - [holding-a-lost-hand-over](holding-a-lost-hand-over.md): The agent drops a routed prefix in the operator's bridge while no flow can hand it over.
@@ -257,6 +262,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Trials and reviews
 
+- [trial-of-counters-ping-and-restarts](trial-of-counters-ping-and-restarts.md): Those fixes, tried by a new tester.
 - [trial-of-the-upgrade-to-rules-5](trial-of-the-upgrade-to-rules-5.md): The upgrade and its way back, on full links and with packets.
 - [trial-of-the-filters-and-ports](trial-of-the-filters-and-ports.md): Filters, holds and ports, also on the kernel's datapath.
 - [trial-of-the-clients-record](trial-of-the-clients-record.md): Three writers on one key through outages of minutes, with a checker of its own.

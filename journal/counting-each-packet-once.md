@@ -11,11 +11,12 @@ The collector had a private copy of each rule's last reading, keyed by something
 | Read a flow just before it is removed | Not built. A scrape of 5,000 services takes 300 ms, and a repair would wait behind it. |
 | **Keep the last reading by the flow's key, have the bridge tell each last count, and save the totals** | Chosen. No flow's match or action changes, and nothing waits. |
 
-- The totals are saved before they are served. So the next run never serves less, however this one ends. The file is not synced, and one of another boot is not used.
+- The totals are saved before they are served. So the next run never serves less, however this one ends. The file is not synced, and only one of the last run is used.
 - With no file, as after an upgrade, the flows' past counts are left out. A counter that falls must fall to zero.
 - A removal can overtake a reading. The reading then passes over that flow.
 - In an interval in which a rule's flows or its policer changed, nothing is booked as a filter's drop, since the two counts cannot be compared. My first version doubted a new series too, and would have lost its first drops.
 - The seeded model found one more: after a restart of both agent and bridge, a policer can count past its old number before the next scrape.
+- [A new tester](trial-of-counters-ping-and-restarts.md) then found five faults that my model lacked, among them a scrape before the first pass, and one service in another's place.
 
 **Still open.** Deleting the datapath's cache discards what its entries have counted since the last pass: `failover-loses-counts` and [`sweep-loses-counts`](bugs/sweep-loses-counts.md). A purge first would credit them, but waits up to 500 ms, and a failover must not.
 A flow that the last release wrote tells no last count, so the first move after an upgrade still loses up to one scrape's interval at the egress.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -74,7 +75,7 @@ func (d destinations) overlap(p netip.Prefix) bool {
 	return false
 }
 
-// isForControl reports whether a flow takes one protocol, or multicast frames, whatever their destination, and leaves the way to no group.
+// isForControl reports whether a flow takes one protocol, or multicast frames, whatever their destination, and only switches them, or shows them to a controller.
 // So a bridge treats DHCP or neighbour discovery, and not a service's packets.
 func isForControl(f openflow.Flow, described *pb.Flow) bool {
 	const multicast = 1 << 40
@@ -82,10 +83,11 @@ func isForControl(f openflow.Flow, described *pb.Flow) bool {
 	to, _ := f.Match.Bits(openflow.EthDst)
 	prefix, _ := evidence.ParsePrefix(described.Match.Prefix)
 	return (oneProtocol || to&multicast != 0) && prefix.Bits() <= 0 &&
-		!slices.ContainsFunc(described.Actions, func(a *pb.Action) bool {
-			return a.GetOutput() == layout.FarHandover || strings.HasPrefix(a.GetOther(), "group")
-		})
+		!slices.ContainsFunc(described.Actions, func(a *pb.Action) bool { return mayHandOver(a) && !switching.MatchString(a.GetOther()) })
 }
+
+// switching matches the texts of those actions.
+var switching = regexp.MustCompile(`(?i)^(output:)?(normal|flood|all|controller)\b`)
 
 // stayingActions begin the texts of those that send a packet nowhere.
 var stayingActions = []string{"set_field", "dec_nw_ttl", "set_nw_ttl", "push_vlan", "pop_vlan", "set_queue", "meter", "write_metadata", foreign.ClearInPort}

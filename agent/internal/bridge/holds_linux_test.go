@@ -27,7 +27,7 @@ func TestAHoldIsOnlyForPacketsThatWouldGoRoundAWaypoint(t *testing.T) {
 		return openflow.Flow{Match: openflow.BoundFor(netip.MustParsePrefix(prefix)), Actions: actions}
 	}
 	prefix, route := netip.MustParsePrefix("10.2.0.0/24"), to("0.0.0.0/0", openflow.Output(uplink))
-	const normal, arp, ipv4, ipv6 = 0xfffffffa, uint16(0x806), uint16(0x800), uint16(0x86dd)
+	const normal, controller, arp, ipv4, ipv6 = 0xfffffffa, 0xfffffffd, uint16(0x806), uint16(0x800), uint16(0x86dd)
 	ofType := func(ethType uint16, action openflow.Action, more ...openflow.Field) []openflow.Flow {
 		return []openflow.Flow{route, {Match: append(more, openflow.Exactly(openflow.EthType, ethType)), Actions: []openflow.Action{action}}}
 	}
@@ -38,21 +38,23 @@ func TestAHoldIsOnlyForPacketsThatWouldGoRoundAWaypoint(t *testing.T) {
 		flows []openflow.Flow
 		holds int
 	}{
-		"a default route":            {firewalled, []openflow.Flow{route}, 1},
-		"another prefix is handed":   {firewalled, []openflow.Flow{route, to("10.3.0.0/16", openflow.Output(handOver))}, 1},
-		"another service ends here":  {append(firewalled[:1:1], segment.Rule{Payload: segment.Payload{Prefix: prefix}, Deliver: new(segment.Delivery)}), []openflow.Flow{route}, 2},
-		"a part of it is handed":     {firewalled, []openflow.Flow{route, to("10.2.0.7/32", openflow.Output(handOver))}, 0},
-		"a group may hand it over":   {firewalled, []openflow.Flow{route, to("10.0.0.0/8", openflow.ToGroup(1))}, 0},
-		"ARP is switched":            {firewalled, ofType(arp, openflow.Output(normal)), 1},
-		"IPv6 is handed":             {firewalled, ofType(ipv6, openflow.Output(handOver)), 1},
-		"UDP is switched":            {firewalled, ofType(ipv4, openflow.Output(normal), udp), 1},
-		"broadcasts are switched":    {firewalled, ofType(ipv4, openflow.Output(normal), broadcast), 1},
-		"IPv4 is switched":           {firewalled, ofType(ipv4, openflow.Output(normal)), 0},
-		"UDP is handed":              {firewalled, ofType(ipv4, openflow.Output(handOver), udp), 0},
-		"UDP goes to a group":        {firewalled, ofType(ipv4, openflow.ToGroup(1), udp), 0},
-		"only ARP is routed":         {firewalled, ofType(arp, openflow.Output(uplink))[1:], 0},
-		"nothing routes it":          {firewalled, []openflow.Flow{to("10.3.0.0/16", openflow.Output(uplink))}, 0},
-		"no waypoint can be skipped": {[]segment.Rule{ingress(1, "", prefix, 1)}, []openflow.Flow{route}, 0},
+		"a default route":                      {firewalled, []openflow.Flow{route}, 1},
+		"another prefix is handed":             {firewalled, []openflow.Flow{route, to("10.3.0.0/16", openflow.Output(handOver))}, 1},
+		"another service ends here":            {append(firewalled[:1:1], segment.Rule{Payload: segment.Payload{Prefix: prefix}, Deliver: new(segment.Delivery)}), []openflow.Flow{route}, 2},
+		"a part of it is handed":               {firewalled, []openflow.Flow{route, to("10.2.0.7/32", openflow.Output(handOver))}, 0},
+		"a group may hand it over":             {firewalled, []openflow.Flow{route, to("10.0.0.0/8", openflow.ToGroup(1))}, 0},
+		"ARP is switched":                      {firewalled, ofType(arp, openflow.Output(normal)), 1},
+		"IPv6 is handed":                       {firewalled, ofType(ipv6, openflow.Output(handOver)), 1},
+		"UDP is switched":                      {firewalled, ofType(ipv4, openflow.Output(normal), udp), 1},
+		"broadcasts are switched":              {firewalled, ofType(ipv4, openflow.Output(normal), broadcast), 1},
+		"IPv4 is switched":                     {firewalled, ofType(ipv4, openflow.Output(normal)), 0},
+		"UDP is handed":                        {firewalled, ofType(ipv4, openflow.Output(handOver), udp), 0},
+		"UDP goes to a group":                  {firewalled, ofType(ipv4, openflow.ToGroup(1), udp), 0},
+		"UDP goes to a controller":             {firewalled, ofType(ipv4, openflow.Output(controller), udp), 1},
+		"UDP goes where it cannot be followed": {firewalled, ofType(ipv4, openflow.Resubmit(3), udp), 0},
+		"only ARP is routed":                   {firewalled, ofType(arp, openflow.Output(uplink))[1:], 0},
+		"nothing routes it":                    {firewalled, []openflow.Flow{to("10.3.0.0/16", openflow.Output(uplink))}, 0},
+		"no waypoint can be skipped":           {[]segment.Rule{ingress(1, "", prefix, 1)}, []openflow.Flow{route}, 0},
 	} {
 		var h handed
 		for _, r := range c.rules {

@@ -17,7 +17,7 @@ import (
 // serveMetrics must come before the worker's first pass. It serves until the function that it returns is called.
 func (w *worker) serveMetrics(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	w.program.counters = counters.New(w.ports.counted, counters.File{Path: w.file.path + ".counts", Boot: w.file.boot, Log: w.Log}, func() (*openflow.Conn, error) {
+	w.program.counters = counters.New(w.ports.counted, counters.File{Path: w.file.path + ".counts", LastRun: w.file.lastRun, Run: w.file.run, Log: w.Log}, func() (*openflow.Conn, error) {
 		return w.Switch.Daemon.Connect(ctx, layout.Bridge, func(openflow.Event) {}, func(*openflow.Conn) error { return nil })
 	})
 	registry, mux, done := prometheus.NewRegistry(), http.NewServeMux(), make(chan struct{})
@@ -29,7 +29,7 @@ func (w *worker) serveMetrics(ctx context.Context) (stop func()) {
 			w.Log.Error("metrics are no longer served", "error", err)
 		}
 	}()
-	return func() { cancel(); <-done; w.program.counters.Close() }
+	return func() { cancel(); <-done; w.program.counters.Save() }
 }
 
 func (ps *ports) counted() (all []counters.Port) {

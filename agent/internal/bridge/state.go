@@ -52,6 +52,8 @@ type stateFile struct {
 	file    *os.File
 	encoder *gob.Encoder
 	limit   int64
+	// lastRun names the run of an agent that wrote the file, and run this one. No two runs have one name.
+	lastRun, run string
 	// serial is that of the last write, and written wakes whoever tells the database.
 	serial  atomic.Uint64
 	written chan struct{}
@@ -81,7 +83,9 @@ func openState(path string, serial uint64, log *slog.Logger) (*stateFile, state,
 		err = errors.New("the file is older than the rules that the bridge last had")
 	}
 	const run = 1 << 32
-	if f.serial.Store((max(kept.Serial, serial)/run + 1) * run); err != nil {
+	next := max(kept.Serial, serial)/run + 1
+	f.lastRun, f.run = fmt.Sprint(f.boot, kept.Serial/run), fmt.Sprint(f.boot, next)
+	if f.serial.Store(next * run); err != nil {
 		log.Error("the switch carries no service until the controllers have sent its rules again", "file", path, "error", err)
 		kept = newState()
 	}

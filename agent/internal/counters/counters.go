@@ -33,6 +33,8 @@ type Collector struct {
 
 	noting sync.Mutex
 	ledger *ledger
+	// unsaved is set while a save is due.
+	unsaved *time.Timer
 
 	// reading is held through a scrape.
 	reading sync.Mutex
@@ -42,7 +44,7 @@ type Collector struct {
 
 // New returns a Collector that has no rule yet, and goes on from the totals that an earlier run left in the file.
 func New(ports func() []Port, file File, connect func() (*openflow.Conn, error)) *Collector {
-	return &Collector{ports: ports, file: file, connect: connect, ledger: newLedger(file.load())}
+	return &Collector{ports: ports, file: file, connect: connect, ledger: newLedger(file.load(), time.Now())}
 }
 
 // note changes the ledger. It does nothing for a nil Collector.
@@ -58,7 +60,7 @@ func (c *Collector) note(change func(*ledger)) {
 func (c *Collector) Note(key string, item segment.Item, flows []openflow.Flow, policer openflow.Meter) {
 	c.note(func(l *ledger) {
 		if r, is := item.(segment.Rule); is && len(flows) > 0 {
-			l.put(key, rule{seriesOf(&r), pipeline.TallyOf(&r, flows), policer, r.Filter != nil})
+			l.put(key, rule{seriesOf(&r), pipeline.TallyOf(&r, flows), policer, r.Filter != nil}, time.Now())
 		} else {
 			l.remove(key, time.Now())
 		}
@@ -70,27 +72,45 @@ func (c *Collector) NoteScreen(breaks bool) { c.note(func(l *ledger) { l.setScre
 
 // NoteLast takes the count of a flow that has gone.
 func (c *Collector) NoteLast(last openflow.LastCount) {
-	c.note(func(l *ledger) { l.close(last.Key, last.Count) })
+	c.note(func(l *ledger) { l.close(last.Key, last.Count); c.saveSoon() })
 }
 
 // Resume takes the flows that the bridge has when a connection begins, before any is written.
 func (c *Collector) Resume(flows []openflow.Flow) {
 	present := make(map[string]bool, len(flows))
 	for _, f := range flows {
-		present[f.Key()] = true
+		present[f.CountKey()] = true
 	}
-	c.note(func(l *ledger) { l.resume(present) })
+	c.note(func(l *ledger) { l.resume(present); c.saveSoon() })
 }
 
-// Close saves the counts of the flows that have gone since the last scrape.
-func (c *Collector) Close() {
+// saveSoon is for what only the ledger knows now. The caller holds noting.
+func (c *Collector) saveSoon() {
+	if c.unsaved == nil {
+		c.unsaved = time.AfterFunc(rest, c.Save)
+	}
+}
+
+// Save is for when the agent stops. It keeps the counts of the flows that have gone since the last scrape.
+func (c *Collector) Save() {
 	c.reading.Lock()
 	defer c.reading.Unlock()
+	c.save()
+}
+
+// save returns the books as it has saved them. The caller holds reading.
+func (c *Collector) save() (now books) {
+	var whole bool
 	c.note(func(l *ledger) {
-		if l.whole() {
-			c.file.save(l.copy())
+		if now, whole = l.copy(), l.whole(); c.unsaved != nil {
+			c.unsaved.Stop()
+			c.unsaved = nil
 		}
 	})
+	if whole {
+		c.file.save(now)
+	}
+	return now
 }
 
 func seriesOf(r *segment.Rule) series {
@@ -143,11 +163,9 @@ func (c *Collector) read() error {
 	if err = cmp.Or(flowsErr, metersErr, err); err != nil {
 		return err
 	}
-	var now books
-	c.note(func(l *ledger) { now = l.endReading(flows, policed, time.Now()) })
+	c.note(func(l *ledger) { l.endReading(flows, policed, time.Now()) })
 	// What is served must be saved first, or the next run could serve less.
-	c.file.save(now)
-	c.describe(ports, now.Totals)
+	c.describe(ports, c.save().Totals)
 	return nil
 }
 
@@ -178,7 +196,7 @@ func (c *Collector) describe(counts map[openflow.PortNumber]openflow.PortCount, 
 		emit(counter, of, "cairn_agent_service_bytes_total", "Their bytes, as Ethernet frames without Cairn's headers.", n.Bytes)
 		emit(counter, of, "cairn_agent_service_drops_total", "Those of them that a filter or an appliance here did not pass. It lags by one scrape.", n.Dropped)
 		if n.HasPolicer {
-			emit(counter, of, "cairn_agent_service_policed_total", "Those of them that the ingress dropped for exceeding the service's bandwidth, since that was last set.", n.Policed)
+			emit(counter, of, "cairn_agent_service_policed_total", "Those of them that the ingress dropped for exceeding the service's bandwidth, since that was last set.", n.Policed-n.PolicedBefore)
 		}
 	}
 }

@@ -9,31 +9,32 @@ import (
 	"os"
 )
 
-// File keeps the books of the last scrape for the agent's next run. It is not synced, so one of another boot is not used.
+// File keeps the books of the last scrape for the agent's next run. One of any run but the last is not used, since scrapers
+// may have seen other numbers since. Nor is one of another boot, so it need not be synced.
 type File struct {
-	Path, Boot string
-	Log        *slog.Logger
+	Path, LastRun, Run string
+	Log                *slog.Logger
 }
 
 type filed struct {
-	Boot  string
+	Run   string
 	Books books
 }
 
-// load takes a file that cannot be read for none. The counters then start from zero.
-func (f File) load() (_ books, found bool) {
+// load returns nil for a file that is missing, old or cannot be read. The counters then start from zero.
+func (f File) load() *books {
 	var kept filed
 	raw, err := os.ReadFile(f.Path)
-	if err != nil || gob.NewDecoder(bytes.NewReader(raw)).Decode(&kept) != nil || kept.Boot != f.Boot {
-		return books{}, false
+	if err != nil || gob.NewDecoder(bytes.NewReader(raw)).Decode(&kept) != nil || kept.Run != f.LastRun {
+		return nil
 	}
-	return kept.Books, true
+	return &kept.Books
 }
 
 func (f File) save(b books) {
 	var raw bytes.Buffer
 	next := f.Path + ".new"
-	err := gob.NewEncoder(&raw).Encode(filed{f.Boot, b})
+	err := gob.NewEncoder(&raw).Encode(filed{f.Run, b})
 	if err = cmp.Or(err, os.WriteFile(next, raw.Bytes(), 0o600)); err == nil {
 		err = os.Rename(next, f.Path)
 	}

@@ -26,11 +26,11 @@ type rule struct {
 // total is what all of a series' flows have counted, past and present.
 type total struct {
 	Taken, Bytes, Passed, Dropped uint64
-	// Policed is the policer's own count.
-	Policed    uint64
-	HasPolicer bool
-	// Earlier is Taken at the last reading. Doubted says that the flows or the policer have changed since, so what is missing may not have been dropped.
-	Earlier uint64
+	// Policed is the policer's own count, and PolicedBefore the part of that which was another service's.
+	Policed, PolicedBefore uint64
+	HasPolicer             bool
+	// Missing is what had been taken and not passed at the last reading. Doubted says that the flows or the policer have changed since, so what is missing may not have been dropped.
+	Missing uint64
 	Doubted bool
 	// Ended is when it last lost a rule.
 	Ended time.Time
@@ -68,18 +68,32 @@ type ledger struct {
 	pruned time.Time
 }
 
-func newLedger(kept books, found bool) *ledger {
-	l := &ledger{books: books{map[series]total{}, map[string]tap{}, kept.ScreenBreaks}, rules: map[string]rule{}, blank: !found}
-	maps.Copy(l.Totals, kept.Totals)
-	maps.Copy(l.Taps, kept.Taps)
+// newLedger goes on from some books, unless they are nil.
+func newLedger(kept *books, now time.Time) *ledger {
+	l := &ledger{books: books{Totals: map[series]total{}, Taps: map[string]tap{}}, rules: map[string]rule{}, blank: kept == nil}
+	if kept != nil {
+		l.ScreenBreaks = kept.ScreenBreaks
+		maps.Copy(l.Taps, kept.Taps)
+		for s, t := range kept.Totals {
+			t.Ended = now // No series has a rule yet.
+			l.Totals[s] = t
+		}
+	}
 	return l
 }
 
-func (l *ledger) put(key string, r rule) {
-	if _, has := l.Totals[r.series]; !has {
-		l.Totals[r.series] = total{}
-	}
+func (l *ledger) put(key string, r rule, now time.Time) {
 	was, had := l.rules[key]
+	if had && was.series != r.series {
+		l.remove(key, now)
+	}
+	if _, has := l.Totals[r.series]; !has {
+		var fresh total
+		if had && was.policer == r.policer { // The bridge keeps it, with its count.
+			fresh.Policed, fresh.PolicedBefore = l.Totals[was.series].Policed, l.Totals[was.series].Policed
+		}
+		l.Totals[r.series] = fresh
+	}
 	if l.rules[key] = r; had && was != r {
 		l.doubt(was.series)
 		l.doubt(r.series)
@@ -195,8 +209,8 @@ func (l *ledger) beginReading() []uint64 {
 	return slices.Collect(maps.Keys(cookies))
 }
 
-// endReading takes the counts of flows, by their keys, and of policers. It returns a copy of the books.
-func (l *ledger) endReading(flows map[string]openflow.Count, policed map[openflow.MeterID]uint64, now time.Time) books {
+// endReading takes the counts of flows, by their keys, and of policers.
+func (l *ledger) endReading(flows map[string]openflow.Count, policed map[openflow.MeterID]uint64, now time.Time) {
 	used, policers := make(map[string]bool, len(l.Taps)), map[series]rule{}
 	for _, r := range l.rules {
 		if used[r.Taken], used[r.Passed] = true, true; r.policer.ID != 0 {
@@ -219,10 +233,12 @@ func (l *ledger) endReading(flows map[string]openflow.Count, policed map[openflo
 		if r.Taken != r.Passed && (r.inspected || l.ScreenBreaks) {
 			t.Passed += drops - min(drops, t.Policed)
 		}
-		t.Policed, t.HasPolicer, t.Doubted = drops, has, t.Doubted || drops < t.Policed
+		if drops < t.Policed { // It has been set anew.
+			t.PolicedBefore, t.Doubted = 0, true
+		}
+		t.Policed, t.HasPolicer = drops, has
 		l.Totals[s] = t.settled()
 	}
-	return l.copy()
 }
 
 func (l *ledger) copy() books { return books{maps.Clone(l.Totals), maps.Clone(l.Taps), l.ScreenBreaks} }
@@ -237,14 +253,12 @@ func (l *ledger) whole() bool {
 	return !l.blank
 }
 
-// settled brings Dropped up to a reading. Two flows' counts are not of one moment, so a packet is dropped only if it had been taken by
-// the reading before, and has still not passed.
+// settled brings Dropped up to a reading. Two flows' counts are not of one moment, so only as many are dropped as two readings in a row miss.
 func (t total) settled() total {
 	if t.Doubted {
 		t.Passed = t.Taken - t.Dropped
-	} else {
-		t.Dropped = max(t.Dropped, t.Earlier-min(t.Earlier, t.Passed))
 	}
-	t.Earlier, t.Doubted = t.Taken, false
+	missing := t.Taken - min(t.Taken, t.Passed)
+	t.Dropped, t.Missing, t.Doubted = max(t.Dropped, min(t.Missing, missing)), missing, false
 	return t
 }

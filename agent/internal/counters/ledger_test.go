@@ -28,7 +28,7 @@ type model struct {
 }
 
 func newModel(t *testing.T) *model {
-	m := &model{file: File{filepath.Join(t.TempDir(), "counts"), "boot", slog.New(slog.DiscardHandler)}, flows: map[string]openflow.Count{}}
+	m := &model{file: File{filepath.Join(t.TempDir(), "counts"), "run", "run", slog.New(slog.DiscardHandler)}, flows: map[string]openflow.Count{}}
 	m.rule = rule{series: billed, Tally: pipeline.Tally{Taken: "first", Passed: "first"}}
 	m.start()
 	return m
@@ -39,7 +39,7 @@ func (m *model) start() {
 	for key := range m.flows {
 		present[key] = true
 	}
-	m.ledger = newLedger(m.file.load())
+	m.ledger = newLedger(m.file.load(), time.Time{})
 	m.resume(present)
 	m.setScreen(true)
 	m.lay(m.rule)
@@ -50,7 +50,7 @@ func (m *model) lay(r rule) {
 	if r.policer != m.rule.policer {
 		m.policed = 0
 	}
-	if m.put(r.Taken+"'s rule", r); r.Taken != m.rule.Taken {
+	if m.put(r.Taken+"'s rule", r, time.Time{}); r.Taken != m.rule.Taken {
 		m.remove(m.rule.Taken+"'s rule", time.Time{})
 	}
 	m.rule = r
@@ -81,9 +81,9 @@ func (m *model) send(passing, filtered, policed uint64) {
 
 func (m *model) scrape() total {
 	m.beginReading()
-	now := m.endReading(m.flows, map[openflow.MeterID]uint64{m.rule.policer.ID: m.policed}, time.Time{})
-	m.file.save(now)
-	return now.Totals[billed]
+	m.endReading(m.flows, map[openflow.MeterID]uint64{m.rule.policer.ID: m.policed}, time.Time{})
+	m.file.save(m.copy())
+	return m.Totals[m.rule.series]
 }
 
 func TestEachPacketIsCountedOnceThroughChangesAndRestarts(t *testing.T) {
@@ -135,11 +135,11 @@ func TestPolicedPacketsAreNoFiltersDrops(t *testing.T) {
 	}
 }
 
-func TestWithNoBooksOfThisBootTheCountersStartFromZero(t *testing.T) {
+func TestWithNoBooksOfTheLastRunTheCountersStartFromZero(t *testing.T) {
 	m := newModel(t)
 	m.send(100, 0, 0)
 	m.scrape()
-	m.file.Boot = "another"
+	m.file.LastRun = "another"
 	m.start()
 	if m.whole() || m.scrape().Taken != 0 {
 		t.Errorf("it takes over a count that may have been served: %+v", m.scrape())
@@ -156,8 +156,8 @@ func TestAFlowThatGoesDuringAReadingIsCountedOnce(t *testing.T) {
 	read := maps.Clone(m.flows)
 	m.send(5, 0, 0)
 	m.lay(rule{series: billed, Tally: pipeline.Tally{Taken: "next", Passed: "next"}})
-	if got := m.endReading(read, nil, time.Time{}).Totals[billed]; got.Taken != 105 {
-		t.Errorf("it counts %+v", got)
+	if m.endReading(read, nil, time.Time{}); m.Totals[billed].Taken != 105 {
+		t.Errorf("it counts %+v", m.Totals)
 	}
 }
 
@@ -166,10 +166,46 @@ func TestARemovedServicesLastCountsAreServedForAWhile(t *testing.T) {
 	m.send(100, 0, 0)
 	m.remove("first's rule", now)
 	m.close("first", m.flows["first"])
-	if got := m.endReading(nil, nil, now.Add(linger)); got.Totals[billed].Taken != 100 {
-		t.Errorf("it has %+v", got)
+	if m.endReading(nil, nil, now.Add(linger)); m.Totals[billed].Taken != 100 {
+		t.Errorf("it has %+v", m.books)
 	}
-	if got := m.endReading(nil, nil, now.Add(2*linger)); len(got.Totals)+len(got.Taps) > 0 {
-		t.Errorf("it still has %+v", got)
+	if m.endReading(nil, nil, now.Add(2*linger)); len(m.Totals)+len(m.Taps) > 0 {
+		t.Errorf("it still has %+v", m.books)
+	}
+}
+
+func TestAScrapeBeforeTheRulesAreKnownLosesNoTotal(t *testing.T) {
+	m, now := newModel(t), time.Now()
+	m.send(100, 0, 0)
+	m.scrape()
+	l := newLedger(m.file.load(), now)
+	if l.endReading(m.flows, nil, now); l.Totals[billed].Taken != 100 {
+		t.Errorf("it has %+v", l.books)
+	}
+}
+
+func TestABusyServicesDropsAreCounted(t *testing.T) {
+	m := newModel(t)
+	m.lay(rule{series: billed, Tally: pipeline.Tally{Taken: "first", Passed: "screened"}})
+	m.scrape()
+	m.send(1000, 7, 0)
+	m.scrape()
+	if m.send(1000, 0, 0); m.scrape().Dropped != 7 {
+		t.Errorf("it counts %+v", m.Totals)
+	}
+}
+
+func TestAServiceInAnothersPlaceGetsNoneOfItsCounts(t *testing.T) {
+	m, now := newModel(t), time.Now()
+	m.lay(rule{series: billed, Tally: m.rule.Tally, policer: openflow.Meter{ID: 1}})
+	m.send(100, 0, 900)
+	m.scrape()
+	m.send(300, 0, 0)
+	next := rule{series: series{Service: "2"}, Tally: pipeline.Tally{Taken: "next", Passed: "next"}, policer: m.rule.policer}
+	m.put("first's rule", next, now)
+	m.close("first", m.flows["first"])
+	m.endReading(nil, map[openflow.MeterID]uint64{1: 900}, now)
+	if was, is := m.Totals[billed], m.Totals[next.series]; was.Taken != 1300 || is.Taken != 0 || is.Policed != is.PolicedBefore {
+		t.Errorf("it counts %+v", m.Totals)
 	}
 }

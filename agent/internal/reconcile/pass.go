@@ -127,9 +127,13 @@ func (p *pass) apply(steps []step, groups ...openflow.Group) error {
 	if p.failure != nil || len(steps)+len(groups) == 0 {
 		return p.failure
 	}
-	changes := make([]openflow.Change, len(steps))
-	for i, s := range steps {
-		changes[i] = s.Change
+	changes := make([]openflow.Change, 0, len(steps))
+	for _, s := range steps {
+		// A flow that is replaced keeps its counts, which under another cookie are another service's.
+		if held, has := p.held[s.key]; has && !s.Remove && held.Cookie != s.Cookie {
+			changes = append(changes, openflow.Change{Flow: held, Remove: true})
+		}
+		changes = append(changes, s.Change)
 	}
 	if err := p.note(p.bridge.Apply(changes, groups...)); err != nil {
 		return err

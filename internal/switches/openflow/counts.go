@@ -19,7 +19,10 @@ func (flowCounts) event()  {}
 func (portCounts) event()  {}
 func (meterCounts) event() {}
 
-// LastCount is that of a flow which has been removed, and has that key.
+// CountKey tells a flow from one that has taken its place for another cookie.
+func (f Flow) CountKey() string { return string(pack(f.Cookie)) + f.Key() }
+
+// LastCount is that of a flow which has been removed, and has that [Flow.CountKey].
 type LastCount struct {
 	Key string
 	Count
@@ -39,11 +42,11 @@ func parseLastCount(b []byte) ([]Event, error) {
 		return nil, errTruncated
 	}
 	match, _, err := parseMatch(b[fixedSize:])
-	f := Flow{Table: b[11], Priority: be.Uint16(b[8:]), Match: match}
-	return []Event{LastCount{f.Key(), Count{Packets: be.Uint64(b[24:]), Bytes: be.Uint64(b[32:])}}}, err
+	f := Flow{Cookie: be.Uint64(b), Table: b[11], Priority: be.Uint16(b[8:]), Match: match}
+	return []Event{LastCount{f.CountKey(), Count{Packets: be.Uint64(b[24:]), Bytes: be.Uint64(b[32:])}}}, err
 }
 
-// FlowCounts returns those of the flows that have some cookies, by their keys. It asks for each cookie apart, so the switch forwards in between.
+// FlowCounts returns those of the flows that have some cookies, by [Flow.CountKey]. It asks for each cookie apart, so the switch forwards in between.
 func (c *Conn) FlowCounts(cookies []uint64) (map[string]Count, error) {
 	const allTables = 0xff
 	c.calling.Lock()
@@ -56,7 +59,7 @@ func (c *Conn) FlowCounts(cookies []uint64) (map[string]Count, error) {
 	})
 	counts := make(map[string]Count, len(a.entries))
 	for i, f := range a.entries {
-		counts[f.Key()] = a.counts[i]
+		counts[f.CountKey()] = a.counts[i]
 	}
 	return counts, err
 }

@@ -10,7 +10,7 @@ import (
 // Tally says which of a rule's flows count its packets.
 type Tally struct {
 	Cookie uint64
-	// Taken is the key of the flow that all of them meet, and Passed of the one that they meet if no filter drops them.
+	// Taken is the count key of the flow that all of them meet, and Passed of the one that they meet if no filter drops them.
 	Taken, Passed string
 	// Header is how many bytes of each that Taken counts are Cairn's.
 	Header uint64
@@ -19,9 +19,9 @@ type Tally struct {
 // TallyOf is for what [Compiler.RuleFlows] has returned.
 func TallyOf(r *segment.Rule, flows []openflow.Flow) Tally {
 	first := flows[slices.IndexFunc(flows, func(f openflow.Flow) bool { return Stage(f.Table) != Claim })]
-	t := Tally{Cookie: first.Cookie, Taken: first.Key(), Passed: flows[len(flows)-1].Key()}
+	t := Tally{Cookie: first.Cookie, Taken: first.CountKey(), Passed: flows[len(flows)-1].CountKey()}
 	if i := slices.IndexFunc(flows, func(f openflow.Flow) bool { return slices.ContainsFunc(f.Actions, Spare.next().Equal) }); i >= 0 {
-		t.Passed = flows[i].Key() // After it, tagged frames take flows of their own.
+		t.Passed = flows[i].CountKey() // After it, tagged frames take flows of their own.
 	}
 	if r.Arrival != nil {
 		if t.Header = nshSize; !r.Payload.Prefix.IsValid() {

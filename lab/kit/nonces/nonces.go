@@ -28,4 +28,3 @@ func (l *Log) Next(number, nonce uint64, entry [32]byte) bool {
 	l.last, l.entry = number, entry
 	return true
 }
-
