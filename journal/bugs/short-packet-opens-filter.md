@@ -16,7 +16,7 @@ The two parsers are Open vSwitch's. But `inspectFlows` in `internal/switches/pip
 
 Dropping such packets in Inspect was the first idea, and is not enough: a sound packet for a nearby port leaves an entry there, which takes the other on to the filter.
 
-**What stays.** The guards drop, so losing one does not fail shut. After a reload with a dead agent the hole is open until the agent is back, as with [other derived flows](added-rule-waits-for-agent.md). A tenant's malformed packet can stop its own packets of that port or protocol while they keep the entry alive. By reading, a first fragment of ICMP that is cut short can still give its own service's fragments an echo reply's verdict.
+**What stays.** The guards drop, so losing one does not fail shut. After a reload with a dead agent the hole is open until the agent is back, as with [other derived flows](added-rule-waits-for-agent.md). A tenant's malformed packet can stop its own packets of that port or protocol while they keep the entry alive.
 
 **Test.** `lab/cases/kernel/short-packet-opens-filter`. The trial "packets whose IP length is wrong" of `TestNothingGoesByBytesThatACustomerChooses` in lab/ovs/trial. On the kernel's datapath it fails without the guards, and without the `ct`.
 

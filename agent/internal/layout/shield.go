@@ -66,9 +66,12 @@ func (sw Switch) raise(ctx context.Context, host shield.Host) error {
 
 // shielded returns the devices by which tenants' frames may come.
 func (s *survey) shielded() shield.Ports {
-	p := shield.Ports{Closed: map[string]bool{}, Marked: map[string]bool{}, Switched: map[string]bool{}}
+	p := shield.Ports{Closed: map[string]bool{}, Marked: map[string]bool{}, Guarded: map[string]bool{}, Switched: map[string]bool{}}
 	for _, name := range slices.Concat([]string{Bridge, IngressBridge, WaypointBridge}, FilterCables[0][:], FilterCables[1][:]) {
 		p.Closed[name] = false
+	}
+	for _, cable := range FilterCables {
+		p.Guarded[cable[1]] = !s.userspace()
 	}
 	for name := range s.interfaces {
 		p.Switched[name] = true

@@ -3,12 +3,16 @@ package layout_test
 import (
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/tools"
@@ -210,6 +214,65 @@ func TestABridgeOfLinuxGetsNothingOfATappedPort(t *testing.T) {
 	}
 	s.run("nft delete table bridge cairn")
 	must.Await(t, "the bridge floods", func() bool { return !s.hears(send) && s.flooded.Load() })
+}
+
+func TestABridgeOfLinuxGetsNothingOfAPortsVLANDevice(t *testing.T) {
+	if testbed.InUserSpace() {
+		t.Skip("only the emulated machine is sure to have VLAN devices")
+	}
+	s := besiege(t, testbed.Datapath())
+	send := func(f outside.Frame) { must.Pass(t, s.customer.Put("cable", f.Tagged(7))) }
+	s.cable("ip link set dev cable up", "ip link add link cable name upper up type vlan id 7", "ip link add name lan up type bridge", "ip link set dev upper master lan")
+	s.wantOpen("before the adoption", send)
+	if err := s.Adopt(t.Context(), "cable", tenant); err == nil || !strings.Contains(err.Error(), "upper nomaster") {
+		t.Errorf("the adoption gives %v", err)
+	}
+	s.run("ip link set dev upper nomaster")
+	s.adopt("cable", tenant)
+	s.run("ip link set dev upper master lan")
+	s.wantClosed("by way of a bridge", send)
+}
+
+// CI runs this on the kernel's datapath.
+func TestTheTablesAreKeepingMisreadFramesFromAFilter(t *testing.T) {
+	if testbed.InUserSpace() {
+		t.Skip("one parser reads each frame")
+	}
+	s := besiege(t, testbed.Datapath())
+	s.cable()
+	s.adopt("cable", tenant)
+	snap := func(control uint16, f outside.Frame) outside.Frame {
+		return outside.Ethernet(uint16(len(f)-6), slices.Concat(outside.Words(0xaaaa, control<<8, 0), f[12:]))
+	}
+	ping := outside.To("10.0.0.2", 0)
+	ping.Protocol, ping.More = 1, true
+	short, withOptions := ping.Frame(), ping.Frame()
+	short[17], withOptions[14], withOptions[17] = 24, 0x4f, 64
+	var sound, misread []outside.Frame
+	for _, tags := range [][]uint16{nil, {7}, {7, 8}} {
+		for _, f := range []outside.Frame{ping.Frame(), snap(3, ping.Frame()), outside.Ethernet(60, append([]byte{0x42, 0x42, 3}, outside.Payload(57)...))} {
+			sound = append(sound, f.Tagged(tags...))
+		}
+		for _, f := range []outside.Frame{snap(0, ping.Frame()), short, withOptions, snap(3, short)} {
+			misread = append(misread, f.Tagged(tags...))
+		}
+	}
+	for bridge, number := range map[string]openflow.PortNumber{layout.IngressBridge: layout.IngressNumber, layout.WaypointBridge: layout.WaypointNumber} {
+		must.Get(s.bridge.Flows(t.Context(), "add-flow %s dl_src=%s,actions=drop", bridge, net.HardwareAddr(outside.SenderMAC[:])))
+		for _, f := range slices.Concat(misread, sound) {
+			s.run(fmt.Sprintf("ovs-ofctl packet-out cairn in_port=controller,packet=%x,actions=output:%d", []byte(f), number))
+		}
+		must.Await(t, "just the sound frames", func() bool {
+			return strings.Contains(must.Get(s.bridge.Flows(t.Context(), "dump-flows %s", bridge)), fmt.Sprintf("n_packets=%d, n_bytes=%d,", len(sound), len(slices.Concat(sound...))))
+		})
+	}
+	handles := must.Get(s.bridge.Output(t.Context(), "nft --handle list ruleset"))
+	if must.Pass(t, s.Shield(t.Context())); must.Get(s.bridge.Output(t.Context(), "nft --handle list ruleset")) != handles {
+		t.Error("tables that were right have been written again")
+	}
+	saved := filepath.Join(t.TempDir(), "ruleset")
+	must.Pass(t, os.WriteFile(saved, []byte(handles), 0o600))
+	s.run("nft --check --file " + saved)
 }
 
 func TestTheTablesAreWrittenOnlyWhenTheyAreWrong(t *testing.T) {

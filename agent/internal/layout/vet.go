@@ -34,6 +34,11 @@ func (sw Switch) vet(ctx context.Context, s *survey, uses map[string]Use) error 
 		if !sealed && (device.Bridged || device.Bonded) {
 			return fmt.Errorf("%s is a member of a bridge or a bond of Linux; adopt that bond, or run 'ip link set dev %[1]s nomaster' first", name)
 		}
+		for _, upper := range devices.Above(device) {
+			if !sealed && upper.Bridged {
+				return fmt.Errorf("%s, which is built on %s, is a member of a bridge of Linux, and would carry nothing; run 'ip link set dev %[1]s nomaster' first", upper.Name, name)
+			}
+		}
 		if !exists || sealed {
 			continue
 		}

@@ -7,7 +7,8 @@
 //	            and they come after the kernel's datapath has taken its frames.
 //	netdev      drops every frame of a tapped device once Open vSwitch has its copy. That covers other protocols, and a bridge or
 //	            a macvlan on the device. It would starve the kernel's datapath, and older kernels drop a chain with its device.
-//	            On a tenant's port of that datapath it only marks frames of 802.1ad, as [pipeline.Dot1ADMark] says.
+//	            On a tenant's port of that datapath it only marks frames of 802.1ad, as [pipeline.Dot1ADMark] says. Before a filter it
+//	            drops what that datapath would misread. On both it drops every frame of a device that is built on a port.
 //	bridge      drops what a bridge of Linux would send by a tapped device.
 package shield
 
@@ -21,8 +22,8 @@ import (
 type Ports struct {
 	// Closed has the devices by name, and whether Open vSwitch only taps each. They need not exist.
 	Closed map[string]bool
-	// Marked has those of them that bring tenants' frames to the kernel's datapath.
-	Marked map[string]bool
+	// Marked has those of them that bring tenants' frames to the kernel's datapath, and Guarded those that bring them to a filter there.
+	Marked, Guarded map[string]bool
 	// Switched has the names of all Open vSwitch's interfaces.
 	Switched map[string]bool
 }
@@ -56,7 +57,7 @@ func (ds Devices) Named(name string) (Device, bool) {
 // Above returns those that are built on one, at any height.
 func (ds Devices) Above(lower Device) (all Devices) {
 	for _, d := range ds {
-		if d.Lower == lower.Index {
+		if d.Lower != 0 && d.Lower == lower.Index {
 			all = append(append(all, d), ds.Above(d)...)
 		}
 	}
@@ -78,8 +79,17 @@ const longestName = 15
 // drops is the content of the tables. Each list is in order.
 type drops struct {
 	// Linux takes no IP or ARP from these, and sends none to those.
-	from, to       []string
-	tapped, marked Devices
+	from, to                []string
+	tapped, marked, guarded Devices
+}
+
+// feedsPort reports whether a device's frames go to Open vSwitch, by itself, a device on it, or a bond.
+func (p Ports) feedsPort(all Devices, d Device) bool {
+	_, adopted := p.Closed[d.Name]
+	return adopted || p.Switched[d.Name] || slices.ContainsFunc(d.Aliases, func(name string) bool { return p.Switched[name] }) ||
+		slices.ContainsFunc(all, func(next Device) bool {
+			return (next.Lower == d.Index || d.Bonded && next.Index == d.Master) && p.feedsPort(all, next)
+		})
 }
 
 func (p Ports) drops(devices Devices) (d drops) {
@@ -96,20 +106,27 @@ func (p Ports) drops(devices Devices) (d drops) {
 		feedsPort := false
 		for _, upper := range devices.Above(device) {
 			d.to, feedsPort = append(d.to, upper.Name), feedsPort || p.Switched[upper.Name]
+			// A bridge or a bond would take its frames under another name.
+			if !p.feedsPort(devices, upper) {
+				d.tapped = append(d.tapped, upper)
+			}
 		}
 		// A bond leaves link-local frames to an idle member. It may watch its members by ARP, so they may still send.
 		for _, member := range devices.members(device) {
 			d.from = append(d.from, member.Name)
 		}
-		if p.Closed[name] && !feedsPort {
+		switch {
+		case p.Closed[name] && !feedsPort:
 			d.tapped = append(d.tapped, device)
-		} else if p.Marked[name] {
+		case p.Marked[name]:
 			d.marked = append(d.marked, device)
+		case p.Guarded[name]:
+			d.guarded = append(d.guarded, device)
 		}
 	}
 	d.from = append(d.from, d.to...)
 	slices.Sort(d.from)
 	slices.Sort(d.to)
 	slices.SortFunc(d.tapped, func(a, b Device) int { return cmp.Compare(a.Index, b.Index) })
-	return drops{slices.Compact(d.from), slices.Compact(d.to), slices.CompactFunc(d.tapped, func(a, b Device) bool { return a.Index == b.Index }), d.marked}
+	return drops{slices.Compact(d.from), slices.Compact(d.to), slices.CompactFunc(d.tapped, func(a, b Device) bool { return a.Index == b.Index }), d.marked, d.guarded}
 }

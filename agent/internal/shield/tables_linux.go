@@ -13,8 +13,6 @@ import (
 	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
-
-	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 )
 
 const (
@@ -66,6 +64,9 @@ func (d drops) tables() tables {
 		// It comes last, so that no other chain overwrites the mark.
 		tapped.chains[device.chainName()] = chain{unix.NF_NETDEV_INGRESS, math.MaxInt32, nftables.ChainPolicyAccept, marking()}
 	}
+	for _, device := range d.guarded {
+		tapped.chains[device.chainName()] = chain{unix.NF_NETDEV_INGRESS, priority, nftables.ChainPolicyAccept, misreadings()}
+	}
 	slices.Sort(names)
 	const arpIn, arpOut, bridgeOut = 0, 1, 4
 	return tables{
@@ -76,23 +77,6 @@ func (d drops) tables() tables {
 			chains: map[string]chain{"sent": drop(bridgeOut, expr.MetaKeyOIFNAME, "destinations")}, sets: map[string][]string{"destinations": names},
 		},
 	}
-}
-
-// marking returns the rules that give [pipeline.Dot1ADMark] to just the frames whose outer tag is one of 802.1ad.
-func marking() [][]expr.Any {
-	set := func(bit uint32) []expr.Any {
-		return []expr.Any{
-			&expr.Meta{Key: expr.MetaKeyMARK, Register: 1},
-			&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: binaryutil.NativeEndian.PutUint32(^uint32(pipeline.Dot1ADMark)), Xor: binaryutil.NativeEndian.PutUint32(bit)},
-			&expr.Meta{Key: expr.MetaKeyMARK, Register: 1, SourceRegister: true},
-		}
-	}
-	const typeAt = 12
-	isDot1AD := []expr.Any{
-		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseLLHeader, Offset: typeAt, Len: 2},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: binaryutil.BigEndian.PutUint16(unix.ETH_P_8021AD)},
-	}
-	return [][]expr.Any{set(0), append(isDot1AD, set(pipeline.Dot1ADMark)...)}
 }
 
 // Raise makes the tables what some ports call for, in one transaction, unless they are.
@@ -137,7 +121,7 @@ func (h Host) raise(wanted func() (Ports, error)) error {
 		return nil
 	}
 	hooked := map[string]string{}
-	for _, device := range slices.Concat(d.tapped, d.marked) {
+	for _, device := range slices.Concat(d.tapped, d.marked, d.guarded) {
 		hooked[device.chainName()] = device.Name
 	}
 	for family, t := range want {

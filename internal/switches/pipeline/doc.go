@@ -17,6 +17,6 @@
 //   - An adopted port has a number from [FirstPort] up, which no other port ever gets.
 //   - Meters and groups are set before the flows that name them, and flows that are not wanted go no later than wanted ones come.
 //   - A link gets tokens only if it carries [LinkMTU].
-//   - On the kernel's datapath, tenants' frames come with [Dot1ADMark].
+//   - On the kernel's datapath, tenants' frames come with [Dot1ADMark], and no filter gets one that misread.go leaves to the driver.
 //   - [Tickets] outlive the agent, and a fresh zone is flushed before its flows are laid.
 package pipeline

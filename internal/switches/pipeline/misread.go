@@ -11,7 +11,7 @@ import (
 // On the kernel's datapath two parsers read a packet. Linux goes by the frame's size, and ovs-vswitchd by the IP length: it sees no
 // ports in a packet that ends too soon, and no protocol in one that says it is longer than its frame. The verdict on those zeros is
 // cached under what Linux has read, and then holds for sound packets. No stage before the filter can keep such a packet away, since
-// Linux takes it for a sound one wherever it has an entry already.
+// Linux takes it for a sound one wherever it has an entry already. What no flow can tell from a sound frame, the driver drops before the filter.
 
 // guards returns the flows that drop those packets, in each table of a filter at which the datapath starts a pass.
 // They read the whole mark, so what is cached binds only the sender's service.
@@ -38,6 +38,8 @@ var guardsOfFirstTable = func() (flows []openflow.Flow) {
 	drop := func(m ...openflow.Field) {
 		flows = append(flows, openflow.Flow{Priority: math.MaxUint16, Cookie: cookie, Match: m, Actions: actions{openflow.MarkBits.MoveTo(openflow.Register(0))}})
 	}
+	// No packet has this mark. Looking for it ties every verdict to a service, so whatever else is misread binds no other.
+	drop(openflow.Masked(openflow.Mark, 4, waiting.Mask()|wrapped.Mask(), ZoneBits.Mask()|stepInMark.Mask()))
 	for _, version := range versions {
 		drop(ofType(version), openflow.Exactly(openflow.IPProtocol, uint8(0)), openflow.NoLaterFragment())
 		for _, p := range ported {
