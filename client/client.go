@@ -122,7 +122,7 @@ func Open(path string, options ...Option) (*Client, error) {
 		c.saveTrust = func(l *cert.Lineage) error { return config.SaveTrust(loaded.Trust, l) }
 	}
 	c := newClient(loaded.Key, loaded.Lineage, append([]Option{save}, options...))
-	c.witness.See(desk.Of(loaded).Newest())
+	c.witness.See(desk.Of(loaded).Newest(loaded.Lineage))
 	return c, nil
 }
 

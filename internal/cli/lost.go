@@ -21,7 +21,7 @@ func tellLost(cmd *cobra.Command, configPath string) {
 		return
 	}
 	for _, r := range desk.Of(reader).Lost(reader.Lineage) {
-		cmd.PrintErrf("LOST: change %.16s of %s is not in force. It was certified by controllers that a recovery had given up; make it again.\n",
-			r.Change.Digest(), time.UnixMicro(r.Header.Time).UTC().Format(time.RFC3339))
+		cmd.PrintErrf("LOST: change %.16s was certified at %s by controllers that a recovery had given up. Make it again unless the plan has it, and then delete %s.\n",
+			r.Change.Digest(), time.UnixMicro(r.Header.Time).UTC().Format(time.RFC3339), r.Path)
 	}
 }

@@ -22,13 +22,13 @@ The case as it was written had exactly that: the six were stopped before the lin
 ## What was wrong, and is fixed
 
 Any witness raised `CairnVersionsLost` already: one of the six, or the desk, at its next command. But the one person who had been told "certified" was told nothing, and `status` on that desk said that all was well.
-Now `status`, `plan show` and `plan draft` name each change whose receipt the cluster lacks, and that is later than the loss which the order accepts. They do so until the desk has a newer receipt.
+Now `status`, `plan show` and `plan draft` name each change whose receipt the cluster lacks, and that is later than the loss which the order accepts. A tester found three faults in that: [a rival epoch](rival-epoch-hides-lost-change.md), [a later change](drain-hides-lost-change.md) and [a false alarm](change-in-force-called-lost.md).
 The manual promised the alert with no condition. It now gives the condition, and the step that meets it: let one of the removed controllers reach the cluster before their disks are erased.
 
 An alert for every such order, until each removed controller has been heard of, was considered. After a fire they never are, so it would need a command to silence it, and it would say nothing of whether anything was lost.
 
 **Tests.** `TestADeskKnowsWhichOfItsChangesCameAfterTheLossThatAnOrderAccepts`. The case now ends with one `status` on the west's desk, and demands both the line there and the count on three controllers. 17bc9f12 fails it for the first.
 
-**Cost.** Those three commands read the trust file once more, and after a recovery one receipt.
+**Cost.** Those three commands read the trust file once more, and after a recovery the receipts.
 
 **What is left.** The receipts are still given, and what they name is still lost. An application's client raises the alert only if it reaches the cluster before it is restarted.

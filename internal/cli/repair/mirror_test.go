@@ -33,7 +33,8 @@ func (s showing) Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error
 func TestADraftAsksTheMirror(t *testing.T) {
 	for _, forged := range []bool{false, true} {
 		forgotten(t)
-		newest, want := desk.Of(must.Get(config.LoadClient(config.ClientFile))).Newest(), "!version 2 is certified, but no backup holds"
+		reader := must.Get(config.LoadClient(config.ClientFile))
+		newest, want := desk.Of(reader).Newest(reader.Lineage), "!version 2 is certified, but no backup holds"
 		must.Pass(t, os.RemoveAll("receipts"))
 		if forged {
 			newest.Votes[0].Signature, want = newest.Votes[1].Signature, "!bad signature"

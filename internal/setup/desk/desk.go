@@ -80,13 +80,20 @@ func (f Folder) Paths() (paths []string) {
 	return paths
 }
 
-// Newest returns the certificate of the newest receipt, or nil if there is none that can be read.
-func (f Folder) Newest() *pb.Certificate {
+// Newest returns the certificate of the newest receipt, or nil if there is none that can be read. If the cluster cannot
+// know its signers, it returns the certificate with which they parted from the cluster.
+func (f Folder) Newest(known *cert.Lineage) *pb.Certificate {
 	paths := f.Paths()
 	if len(paths) == 0 {
 		return nil
 	}
-	r, _ := Read(paths[len(paths)-1]) // A recovery reports a damaged one.
+	r, err := Read(paths[len(paths)-1])
+	if err != nil { // A recovery reports a damaged one.
+		return nil
+	}
+	if parted := r.parting(known).GetCertificate(); parted != nil {
+		return parted
+	}
 	return r.Certificate
 }
 

@@ -21,7 +21,7 @@ func certified(c *chain.Chain, rate uint32) (*pb.Certificate, *plan.Change) {
 
 func TestADeskKeepsItsNewestReceipts(t *testing.T) {
 	c, f := chain.New(2, 1), Folder(t.TempDir())
-	if f.Newest() != nil {
+	if f.Newest(c.Lineage) != nil {
 		t.Error("an empty folder has a receipt")
 	}
 	for i := range most - 1 {
@@ -30,7 +30,7 @@ func TestADeskKeepsItsNewestReceipts(t *testing.T) {
 	for rate := range uint32(3) {
 		certificate, change := certified(c, rate+1)
 		must.Pass(t, f.Keep(c.Lineage.Bytes(), certificate, change))
-		if !proto.Equal(f.Newest(), certificate) {
+		if !proto.Equal(f.Newest(c.Lineage), certificate) {
 			t.Errorf("receipt %d is not the newest", rate)
 		}
 	}
