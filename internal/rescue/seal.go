@@ -183,7 +183,7 @@ func (f Folder) Abandon(recovery string) (free bool, err error) {
 		return false, err
 	}
 	if free = !slices.ContainsFunc(pledges, store.Binding); free {
-		memory := &pb.Memory{Incarnation: state.Memory.GetIncarnation(), Counter: state.Memory.GetCounter() + 1, Lost: state.Memory.GetLost()}
+		memory := &pb.Memory{Incarnation: state.Memory.GetIncarnation(), Alias: state.Memory.GetAlias(), Counter: state.Memory.GetCounter() + 1, Lost: state.Memory.GetLost()}
 		if err := errors.Join(s.Append([]*pb.Record{{Kind: &pb.Record_Memory{Memory: memory}}}), s.Sync()); err != nil {
 			return false, err
 		}

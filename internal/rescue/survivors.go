@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
@@ -41,12 +42,12 @@ func (s *Salvage) count(recovery string, sources []snapshot.Snapshot, locks []lo
 // isOldCopy makes the two checks of a disk that a starting controller makes with its peers' help: that it is of
 // the incarnation which the view names, and that it knows of every vote of that incarnation which others hold.
 func (s *Salvage) isOldCopy(b snapshot.Snapshot, votes []*pb.Vote) bool {
-	return s.View.Standing(b.Member).Incarnation != b.Memory.GetIncarnation() || forgets(b, votes)
+	return !durable.Holds(b.Memory, s.View.Standing(b.Member).Incarnation) || forgets(b, votes)
 }
 
 func forgets(b snapshot.Snapshot, votes []*pb.Vote) bool {
 	return slices.ContainsFunc(votes, func(v *pb.Vote) bool {
-		return ident.Member(v.Member) == b.Member && v.Stamp.GetIncarnation() == b.Memory.GetIncarnation() && v.Stamp.GetCounter() > b.Memory.GetCounter()
+		return ident.Member(v.Member) == b.Member && durable.Holds(b.Memory, v.Stamp.GetIncarnation()) && v.Stamp.GetCounter() > b.Memory.GetCounter()
 	})
 }
 

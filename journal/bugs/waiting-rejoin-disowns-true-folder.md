@@ -36,3 +36,6 @@ With that ending tried in every schedule, 2,500 fresh seeds from 1,910,000,000 a
 - The controller is killed in the one sync that stores the alias. To clear the note after that sync would let two folders take up one incarnation, so safety was preferred.
 
 A copy of the folder from before the alias, put back after a reboot, does not know the alias's votes for its own. It is found only by its other lost votes, like [any old disk](../old-disks.md#what-is-left).
+
+A folder that has stored the alias counts as a survivor under both names (`TestASurvivorIsJudgedUnderBothOfItsIncarnations`). One that has not, because too few were left for it to vote, is called an old copy by `recover draft`, which then wants `--accept-loss`.
+A tester showed that. It errs on the safe side, and is open. The likely fix is for a running controller's evidence to carry the watermark's note, if the watermark finds the disk current.

@@ -107,6 +107,11 @@ func (s *State) Records() []*pb.Record {
 	return records
 }
 
+// Holds reports whether a disk's memory is that of an incarnation, under either of its names.
+func Holds(m *pb.Memory, incarnation uint64) bool {
+	return incarnation == m.GetIncarnation() || incarnation != 0 && incarnation == m.GetAlias()
+}
+
 // Forget marks the state's promises as not to be relied on, for the reason given.
 func (s *State) Forget(why string) {
 	s.Memory = &pb.Memory{Incarnation: s.Memory.GetIncarnation(), Counter: s.Memory.GetCounter(), Lost: why, Fork: s.Memory.GetFork(), Beginning: s.Memory.GetBeginning()}

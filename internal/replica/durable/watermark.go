@@ -24,7 +24,7 @@ const (
 // Judge compares a disk with the watermark, which is zero if there is none.
 func (w Watermark) Judge(s *State) Age {
 	switch counter := s.Memory.GetCounter(); {
-	case w.Incarnation == 0 || w.Incarnation != s.Memory.GetIncarnation() && w.Incarnation != s.Memory.GetAlias() || counter > w.Written:
+	case w.Incarnation == 0 || !Holds(s.Memory, w.Incarnation) || counter > w.Written:
 		return Unknown
 	case counter >= w.Synced:
 		return Current
