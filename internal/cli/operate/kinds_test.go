@@ -47,7 +47,10 @@ func TestColumnsThatAreNotReadAreNamed(t *testing.T) {
 	s.refuses("cairnctl plan draft x --network net", `"vlan" in services.csv`)
 	s.says("write net/services.csv name,prefix,from,to,note,spare web,10.0.0.0/8,w1,e1,payroll,")
 	s.says("write net/links.csv a,a_port,b,b_port,cost,duct,speed w1,1,w2,1,1,d1,10G w2,2,fw,1,10,d1, fw,2,e2,2,10,, w2,3,e2,3,5,, e1,1,e2,1,1,,")
-	const named = `Not read: the columns "speed" in links.csv, "note" in services.csv.`
+	s.refuses("cairnctl init net other", `"speed" in links.csv`, "--force")
+	s.refuses("cairnctl plan draft x --network net", `"speed" in links.csv`)
+	s.says("write net/links.csv a,a_port,b,b_port,cost,duct,km w1,1,w2,1,1,d1,10 w2,2,fw,1,10,d1, fw,2,e2,2,10,, w2,3,e2,3,5,, e1,1,e2,1,1,,")
+	const named = `Not read: the columns "km" in links.csv, "note" in services.csv.`
 	s.says("cairnctl init net other", named)
 	s.says("cairnctl plan draft x --network net", named)
 }
