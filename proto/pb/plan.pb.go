@@ -471,7 +471,9 @@ type PlanProposal struct {
 	// For the signers' preview. No signature covers it.
 	Cabling *PlanCabling `protobuf:"bytes,6,opt,name=cabling,proto3" json:"cabling,omitempty"`
 	// An operator's withdrawal of the change, on its way to the cluster.
-	Withdrawal    *PlanWithdrawal `protobuf:"bytes,9,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	Withdrawal *PlanWithdrawal `protobuf:"bytes,9,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	// For the signers' preview too. It is unset if the change was not rehearsed.
+	Room          *PlanRoom `protobuf:"bytes,10,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +543,75 @@ func (x *PlanProposal) GetWithdrawal() *PlanWithdrawal {
 	return nil
 }
 
+func (x *PlanProposal) GetRoom() *PlanRoom {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
+// PlanRoom is what the controllers' code made of a change, on the services' paths when it was drafted.
+type PlanRoom struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The links that it overbooks, the services that are then stopped, and those that get less than they ask for.
+	Overbooked    []string `protobuf:"bytes,1,rep,name=overbooked,proto3" json:"overbooked,omitempty"`
+	NoRoom        []string `protobuf:"bytes,2,rep,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	Waiting       []string `protobuf:"bytes,3,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanRoom) Reset() {
+	*x = PlanRoom{}
+	mi := &file_cairn_v1_plan_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanRoom) ProtoMessage() {}
+
+func (x *PlanRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_plan_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanRoom.ProtoReflect.Descriptor instead.
+func (*PlanRoom) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PlanRoom) GetOverbooked() []string {
+	if x != nil {
+		return x.Overbooked
+	}
+	return nil
+}
+
+func (x *PlanRoom) GetNoRoom() []string {
+	if x != nil {
+		return x.NoRoom
+	}
+	return nil
+}
+
+func (x *PlanRoom) GetWaiting() []string {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
 // PlanCabling is the state of the links at one version.
 type PlanCabling struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -564,7 +635,7 @@ type PlanCabling struct {
 
 func (x *PlanCabling) Reset() {
 	*x = PlanCabling{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[6]
+	mi := &file_cairn_v1_plan_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +647,7 @@ func (x *PlanCabling) String() string {
 func (*PlanCabling) ProtoMessage() {}
 
 func (x *PlanCabling) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[6]
+	mi := &file_cairn_v1_plan_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +660,7 @@ func (x *PlanCabling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCabling.ProtoReflect.Descriptor instead.
 func (*PlanCabling) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlanCabling) GetVersion() uint64 {
@@ -652,7 +723,7 @@ type PlanRecord struct {
 
 func (x *PlanRecord) Reset() {
 	*x = PlanRecord{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[7]
+	mi := &file_cairn_v1_plan_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +735,7 @@ func (x *PlanRecord) String() string {
 func (*PlanRecord) ProtoMessage() {}
 
 func (x *PlanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[7]
+	mi := &file_cairn_v1_plan_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +748,7 @@ func (x *PlanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRecord.ProtoReflect.Descriptor instead.
 func (*PlanRecord) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlanRecord) GetKey() []byte {
@@ -706,7 +777,7 @@ type PlanMark struct {
 
 func (x *PlanMark) Reset() {
 	*x = PlanMark{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[8]
+	mi := &file_cairn_v1_plan_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +789,7 @@ func (x *PlanMark) String() string {
 func (*PlanMark) ProtoMessage() {}
 
 func (x *PlanMark) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[8]
+	mi := &file_cairn_v1_plan_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +802,7 @@ func (x *PlanMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMark.ProtoReflect.Descriptor instead.
 func (*PlanMark) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlanMark) GetSerial() uint64 {
@@ -785,7 +856,7 @@ type PlanEdit struct {
 
 func (x *PlanEdit) Reset() {
 	*x = PlanEdit{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[9]
+	mi := &file_cairn_v1_plan_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +868,7 @@ func (x *PlanEdit) String() string {
 func (*PlanEdit) ProtoMessage() {}
 
 func (x *PlanEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[9]
+	mi := &file_cairn_v1_plan_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +881,7 @@ func (x *PlanEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEdit.ProtoReflect.Descriptor instead.
 func (*PlanEdit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PlanEdit) GetRoster() []byte {
@@ -938,7 +1009,7 @@ type PlanPromise struct {
 
 func (x *PlanPromise) Reset() {
 	*x = PlanPromise{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[10]
+	mi := &file_cairn_v1_plan_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1021,7 @@ func (x *PlanPromise) String() string {
 func (*PlanPromise) ProtoMessage() {}
 
 func (x *PlanPromise) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[10]
+	mi := &file_cairn_v1_plan_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1034,7 @@ func (x *PlanPromise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPromise.ProtoReflect.Descriptor instead.
 func (*PlanPromise) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PlanPromise) GetLatencyMs() uint32 {
@@ -1003,7 +1074,7 @@ type PlanSwitchEdit struct {
 
 func (x *PlanSwitchEdit) Reset() {
 	*x = PlanSwitchEdit{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[11]
+	mi := &file_cairn_v1_plan_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1086,7 @@ func (x *PlanSwitchEdit) String() string {
 func (*PlanSwitchEdit) ProtoMessage() {}
 
 func (x *PlanSwitchEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[11]
+	mi := &file_cairn_v1_plan_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1099,7 @@ func (x *PlanSwitchEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSwitchEdit.ProtoReflect.Descriptor instead.
 func (*PlanSwitchEdit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PlanSwitchEdit) GetName() string {
@@ -1084,7 +1155,7 @@ type PlanPosition struct {
 
 func (x *PlanPosition) Reset() {
 	*x = PlanPosition{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[12]
+	mi := &file_cairn_v1_plan_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1167,7 @@ func (x *PlanPosition) String() string {
 func (*PlanPosition) ProtoMessage() {}
 
 func (x *PlanPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[12]
+	mi := &file_cairn_v1_plan_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1180,7 @@ func (x *PlanPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPosition.ProtoReflect.Descriptor instead.
 func (*PlanPosition) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PlanPosition) GetLat() float64 {
@@ -1140,7 +1211,7 @@ type PlanPort struct {
 
 func (x *PlanPort) Reset() {
 	*x = PlanPort{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[13]
+	mi := &file_cairn_v1_plan_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1223,7 @@ func (x *PlanPort) String() string {
 func (*PlanPort) ProtoMessage() {}
 
 func (x *PlanPort) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[13]
+	mi := &file_cairn_v1_plan_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1236,7 @@ func (x *PlanPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPort.ProtoReflect.Descriptor instead.
 func (*PlanPort) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PlanPort) GetSwitch() uint32 {
@@ -1207,7 +1278,7 @@ type PlanLink struct {
 
 func (x *PlanLink) Reset() {
 	*x = PlanLink{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[14]
+	mi := &file_cairn_v1_plan_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1290,7 @@ func (x *PlanLink) String() string {
 func (*PlanLink) ProtoMessage() {}
 
 func (x *PlanLink) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[14]
+	mi := &file_cairn_v1_plan_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1303,7 @@ func (x *PlanLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanLink.ProtoReflect.Descriptor instead.
 func (*PlanLink) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PlanLink) GetA() uint32 {
@@ -1296,7 +1367,7 @@ type PlanPolicy struct {
 
 func (x *PlanPolicy) Reset() {
 	*x = PlanPolicy{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[15]
+	mi := &file_cairn_v1_plan_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1379,7 @@ func (x *PlanPolicy) String() string {
 func (*PlanPolicy) ProtoMessage() {}
 
 func (x *PlanPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[15]
+	mi := &file_cairn_v1_plan_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1392,7 @@ func (x *PlanPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPolicy.ProtoReflect.Descriptor instead.
 func (*PlanPolicy) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PlanPolicy) GetFromRegion() string {
@@ -1376,7 +1447,7 @@ type PlanService struct {
 
 func (x *PlanService) Reset() {
 	*x = PlanService{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[16]
+	mi := &file_cairn_v1_plan_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1459,7 @@ func (x *PlanService) String() string {
 func (*PlanService) ProtoMessage() {}
 
 func (x *PlanService) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[16]
+	mi := &file_cairn_v1_plan_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1472,7 @@ func (x *PlanService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanService.ProtoReflect.Descriptor instead.
 func (*PlanService) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PlanService) GetName() string {
@@ -1535,7 +1606,7 @@ type PlanGrant struct {
 
 func (x *PlanGrant) Reset() {
 	*x = PlanGrant{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[17]
+	mi := &file_cairn_v1_plan_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1618,7 @@ func (x *PlanGrant) String() string {
 func (*PlanGrant) ProtoMessage() {}
 
 func (x *PlanGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[17]
+	mi := &file_cairn_v1_plan_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1631,7 @@ func (x *PlanGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanGrant.ProtoReflect.Descriptor instead.
 func (*PlanGrant) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PlanGrant) GetName() string {
@@ -1641,7 +1712,7 @@ type PlanSite struct {
 
 func (x *PlanSite) Reset() {
 	*x = PlanSite{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[18]
+	mi := &file_cairn_v1_plan_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1724,7 @@ func (x *PlanSite) String() string {
 func (*PlanSite) ProtoMessage() {}
 
 func (x *PlanSite) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[18]
+	mi := &file_cairn_v1_plan_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1737,7 @@ func (x *PlanSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSite.ProtoReflect.Descriptor instead.
 func (*PlanSite) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PlanSite) GetRegion() string {
@@ -1716,7 +1787,7 @@ type PlanAccess struct {
 
 func (x *PlanAccess) Reset() {
 	*x = PlanAccess{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[19]
+	mi := &file_cairn_v1_plan_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1799,7 @@ func (x *PlanAccess) String() string {
 func (*PlanAccess) ProtoMessage() {}
 
 func (x *PlanAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[19]
+	mi := &file_cairn_v1_plan_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1812,7 @@ func (x *PlanAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanAccess.ProtoReflect.Descriptor instead.
 func (*PlanAccess) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PlanAccess) GetKey() []byte {
@@ -1778,7 +1849,7 @@ type PlanDrain struct {
 
 func (x *PlanDrain) Reset() {
 	*x = PlanDrain{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[20]
+	mi := &file_cairn_v1_plan_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1861,7 @@ func (x *PlanDrain) String() string {
 func (*PlanDrain) ProtoMessage() {}
 
 func (x *PlanDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[20]
+	mi := &file_cairn_v1_plan_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1874,7 @@ func (x *PlanDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanDrain.ProtoReflect.Descriptor instead.
 func (*PlanDrain) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PlanDrain) GetTarget() *PlanPort {
@@ -1853,7 +1924,7 @@ type PlanHead struct {
 
 func (x *PlanHead) Reset() {
 	*x = PlanHead{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[21]
+	mi := &file_cairn_v1_plan_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1936,7 @@ func (x *PlanHead) String() string {
 func (*PlanHead) ProtoMessage() {}
 
 func (x *PlanHead) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[21]
+	mi := &file_cairn_v1_plan_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1949,7 @@ func (x *PlanHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanHead.ProtoReflect.Descriptor instead.
 func (*PlanHead) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{21}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PlanHead) GetFormat() uint32 {
@@ -1976,7 +2047,7 @@ type PlanPardon struct {
 
 func (x *PlanPardon) Reset() {
 	*x = PlanPardon{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[22]
+	mi := &file_cairn_v1_plan_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2059,7 @@ func (x *PlanPardon) String() string {
 func (*PlanPardon) ProtoMessage() {}
 
 func (x *PlanPardon) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[22]
+	mi := &file_cairn_v1_plan_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2072,7 @@ func (x *PlanPardon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPardon.ProtoReflect.Descriptor instead.
 func (*PlanPardon) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PlanPardon) GetMember() uint32 {
@@ -2034,7 +2105,7 @@ type PlanSwitch struct {
 
 func (x *PlanSwitch) Reset() {
 	*x = PlanSwitch{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[23]
+	mi := &file_cairn_v1_plan_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2117,7 @@ func (x *PlanSwitch) String() string {
 func (*PlanSwitch) ProtoMessage() {}
 
 func (x *PlanSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[23]
+	mi := &file_cairn_v1_plan_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2130,7 @@ func (x *PlanSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSwitch.ProtoReflect.Descriptor instead.
 func (*PlanSwitch) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{23}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PlanSwitch) GetName() string {
@@ -2115,7 +2186,7 @@ type PlanController struct {
 
 func (x *PlanController) Reset() {
 	*x = PlanController{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[24]
+	mi := &file_cairn_v1_plan_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2198,7 @@ func (x *PlanController) String() string {
 func (*PlanController) ProtoMessage() {}
 
 func (x *PlanController) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[24]
+	mi := &file_cairn_v1_plan_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2211,7 @@ func (x *PlanController) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanController.ProtoReflect.Descriptor instead.
 func (*PlanController) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{24}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PlanController) GetName() string {
@@ -2195,7 +2266,7 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x04edit\x18\x05 \x01(\fR\x04edit\x12\x18\n" +
 	"\acontent\x18\x06 \x01(\fR\acontent\x12'\n" +
 	"\x04ends\x18\a \x03(\v2\x13.cairn.v1.PlanDrainR\x04ends\x12\x18\n" +
-	"\aexpires\x18\b \x01(\x03R\aexpires\"\xd9\x01\n" +
+	"\aexpires\x18\b \x01(\x03R\aexpires\"\x81\x02\n" +
 	"\fPlanProposal\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12.\n" +
@@ -2203,7 +2274,15 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\acabling\x18\x06 \x01(\v2\x15.cairn.v1.PlanCablingR\acabling\x128\n" +
 	"\n" +
 	"withdrawal\x18\t \x01(\v2\x18.cairn.v1.PlanWithdrawalR\n" +
-	"withdrawal\"\xd3\x01\n" +
+	"withdrawal\x12&\n" +
+	"\x04room\x18\n" +
+	" \x01(\v2\x12.cairn.v1.PlanRoomR\x04room\"]\n" +
+	"\bPlanRoom\x12\x1e\n" +
+	"\n" +
+	"overbooked\x18\x01 \x03(\tR\n" +
+	"overbooked\x12\x17\n" +
+	"\ano_room\x18\x02 \x03(\tR\x06noRoom\x12\x18\n" +
+	"\awaiting\x18\x03 \x03(\tR\awaiting\"\xd3\x01\n" +
 	"\vPlanCabling\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\x02up\x18\x02 \x03(\v2\x12.cairn.v1.PlanLinkR\x02up\x12\x16\n" +
@@ -2362,7 +2441,7 @@ func file_cairn_v1_plan_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_plan_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_cairn_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_cairn_v1_plan_proto_goTypes = []any{
 	(PlanAccessRole)(0),        // 0: cairn.v1.PlanAccessRole
 	(*SignedPlan)(nil),         // 1: cairn.v1.SignedPlan
@@ -2371,65 +2450,67 @@ var file_cairn_v1_plan_proto_goTypes = []any{
 	(*PlanGenesis)(nil),        // 4: cairn.v1.PlanGenesis
 	(*PlanChange)(nil),         // 5: cairn.v1.PlanChange
 	(*PlanProposal)(nil),       // 6: cairn.v1.PlanProposal
-	(*PlanCabling)(nil),        // 7: cairn.v1.PlanCabling
-	(*PlanRecord)(nil),         // 8: cairn.v1.PlanRecord
-	(*PlanMark)(nil),           // 9: cairn.v1.PlanMark
-	(*PlanEdit)(nil),           // 10: cairn.v1.PlanEdit
-	(*PlanPromise)(nil),        // 11: cairn.v1.PlanPromise
-	(*PlanSwitchEdit)(nil),     // 12: cairn.v1.PlanSwitchEdit
-	(*PlanPosition)(nil),       // 13: cairn.v1.PlanPosition
-	(*PlanPort)(nil),           // 14: cairn.v1.PlanPort
-	(*PlanLink)(nil),           // 15: cairn.v1.PlanLink
-	(*PlanPolicy)(nil),         // 16: cairn.v1.PlanPolicy
-	(*PlanService)(nil),        // 17: cairn.v1.PlanService
-	(*PlanGrant)(nil),          // 18: cairn.v1.PlanGrant
-	(*PlanSite)(nil),           // 19: cairn.v1.PlanSite
-	(*PlanAccess)(nil),         // 20: cairn.v1.PlanAccess
-	(*PlanDrain)(nil),          // 21: cairn.v1.PlanDrain
-	(*PlanHead)(nil),           // 22: cairn.v1.PlanHead
-	(*PlanPardon)(nil),         // 23: cairn.v1.PlanPardon
-	(*PlanSwitch)(nil),         // 24: cairn.v1.PlanSwitch
-	(*PlanController)(nil),     // 25: cairn.v1.PlanController
-	(*ServiceConstraints)(nil), // 26: cairn.v1.ServiceConstraints
+	(*PlanRoom)(nil),           // 7: cairn.v1.PlanRoom
+	(*PlanCabling)(nil),        // 8: cairn.v1.PlanCabling
+	(*PlanRecord)(nil),         // 9: cairn.v1.PlanRecord
+	(*PlanMark)(nil),           // 10: cairn.v1.PlanMark
+	(*PlanEdit)(nil),           // 11: cairn.v1.PlanEdit
+	(*PlanPromise)(nil),        // 12: cairn.v1.PlanPromise
+	(*PlanSwitchEdit)(nil),     // 13: cairn.v1.PlanSwitchEdit
+	(*PlanPosition)(nil),       // 14: cairn.v1.PlanPosition
+	(*PlanPort)(nil),           // 15: cairn.v1.PlanPort
+	(*PlanLink)(nil),           // 16: cairn.v1.PlanLink
+	(*PlanPolicy)(nil),         // 17: cairn.v1.PlanPolicy
+	(*PlanService)(nil),        // 18: cairn.v1.PlanService
+	(*PlanGrant)(nil),          // 19: cairn.v1.PlanGrant
+	(*PlanSite)(nil),           // 20: cairn.v1.PlanSite
+	(*PlanAccess)(nil),         // 21: cairn.v1.PlanAccess
+	(*PlanDrain)(nil),          // 22: cairn.v1.PlanDrain
+	(*PlanHead)(nil),           // 23: cairn.v1.PlanHead
+	(*PlanPardon)(nil),         // 24: cairn.v1.PlanPardon
+	(*PlanSwitch)(nil),         // 25: cairn.v1.PlanSwitch
+	(*PlanController)(nil),     // 26: cairn.v1.PlanController
+	(*ServiceConstraints)(nil), // 27: cairn.v1.ServiceConstraints
 }
 var file_cairn_v1_plan_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.SignedPlan.submission:type_name -> cairn.v1.PlanSubmission
-	10, // 1: cairn.v1.PlanGenesis.edit:type_name -> cairn.v1.PlanEdit
-	9,  // 2: cairn.v1.PlanChange.follows:type_name -> cairn.v1.PlanMark
-	21, // 3: cairn.v1.PlanChange.ends:type_name -> cairn.v1.PlanDrain
-	8,  // 4: cairn.v1.PlanProposal.records:type_name -> cairn.v1.PlanRecord
-	7,  // 5: cairn.v1.PlanProposal.cabling:type_name -> cairn.v1.PlanCabling
+	11, // 1: cairn.v1.PlanGenesis.edit:type_name -> cairn.v1.PlanEdit
+	10, // 2: cairn.v1.PlanChange.follows:type_name -> cairn.v1.PlanMark
+	22, // 3: cairn.v1.PlanChange.ends:type_name -> cairn.v1.PlanDrain
+	9,  // 4: cairn.v1.PlanProposal.records:type_name -> cairn.v1.PlanRecord
+	8,  // 5: cairn.v1.PlanProposal.cabling:type_name -> cairn.v1.PlanCabling
 	3,  // 6: cairn.v1.PlanProposal.withdrawal:type_name -> cairn.v1.PlanWithdrawal
-	15, // 7: cairn.v1.PlanCabling.up:type_name -> cairn.v1.PlanLink
-	15, // 8: cairn.v1.PlanCabling.shut:type_name -> cairn.v1.PlanLink
-	11, // 9: cairn.v1.PlanEdit.promise:type_name -> cairn.v1.PlanPromise
-	12, // 10: cairn.v1.PlanEdit.switches:type_name -> cairn.v1.PlanSwitchEdit
-	14, // 11: cairn.v1.PlanEdit.unwire:type_name -> cairn.v1.PlanPort
-	15, // 12: cairn.v1.PlanEdit.wire:type_name -> cairn.v1.PlanLink
-	16, // 13: cairn.v1.PlanEdit.policies:type_name -> cairn.v1.PlanPolicy
-	17, // 14: cairn.v1.PlanEdit.services:type_name -> cairn.v1.PlanService
-	20, // 15: cairn.v1.PlanEdit.access:type_name -> cairn.v1.PlanAccess
-	14, // 16: cairn.v1.PlanEdit.undrain:type_name -> cairn.v1.PlanPort
-	21, // 17: cairn.v1.PlanEdit.drains:type_name -> cairn.v1.PlanDrain
-	3,  // 18: cairn.v1.PlanEdit.withdrawal:type_name -> cairn.v1.PlanWithdrawal
-	18, // 19: cairn.v1.PlanEdit.grants:type_name -> cairn.v1.PlanGrant
-	13, // 20: cairn.v1.PlanSwitchEdit.position:type_name -> cairn.v1.PlanPosition
-	26, // 21: cairn.v1.PlanService.constraints:type_name -> cairn.v1.ServiceConstraints
-	19, // 22: cairn.v1.PlanGrant.sites:type_name -> cairn.v1.PlanSite
-	0,  // 23: cairn.v1.PlanAccess.role:type_name -> cairn.v1.PlanAccessRole
-	14, // 24: cairn.v1.PlanDrain.target:type_name -> cairn.v1.PlanPort
-	9,  // 25: cairn.v1.PlanHead.latest:type_name -> cairn.v1.PlanMark
-	9,  // 26: cairn.v1.PlanHead.base:type_name -> cairn.v1.PlanMark
-	11, // 27: cairn.v1.PlanHead.promise:type_name -> cairn.v1.PlanPromise
-	23, // 28: cairn.v1.PlanHead.pardons:type_name -> cairn.v1.PlanPardon
-	21, // 29: cairn.v1.PlanHead.drains:type_name -> cairn.v1.PlanDrain
-	3,  // 30: cairn.v1.PlanHead.withdrawals:type_name -> cairn.v1.PlanWithdrawal
-	13, // 31: cairn.v1.PlanSwitch.position:type_name -> cairn.v1.PlanPosition
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	7,  // 7: cairn.v1.PlanProposal.room:type_name -> cairn.v1.PlanRoom
+	16, // 8: cairn.v1.PlanCabling.up:type_name -> cairn.v1.PlanLink
+	16, // 9: cairn.v1.PlanCabling.shut:type_name -> cairn.v1.PlanLink
+	12, // 10: cairn.v1.PlanEdit.promise:type_name -> cairn.v1.PlanPromise
+	13, // 11: cairn.v1.PlanEdit.switches:type_name -> cairn.v1.PlanSwitchEdit
+	15, // 12: cairn.v1.PlanEdit.unwire:type_name -> cairn.v1.PlanPort
+	16, // 13: cairn.v1.PlanEdit.wire:type_name -> cairn.v1.PlanLink
+	17, // 14: cairn.v1.PlanEdit.policies:type_name -> cairn.v1.PlanPolicy
+	18, // 15: cairn.v1.PlanEdit.services:type_name -> cairn.v1.PlanService
+	21, // 16: cairn.v1.PlanEdit.access:type_name -> cairn.v1.PlanAccess
+	15, // 17: cairn.v1.PlanEdit.undrain:type_name -> cairn.v1.PlanPort
+	22, // 18: cairn.v1.PlanEdit.drains:type_name -> cairn.v1.PlanDrain
+	3,  // 19: cairn.v1.PlanEdit.withdrawal:type_name -> cairn.v1.PlanWithdrawal
+	19, // 20: cairn.v1.PlanEdit.grants:type_name -> cairn.v1.PlanGrant
+	14, // 21: cairn.v1.PlanSwitchEdit.position:type_name -> cairn.v1.PlanPosition
+	27, // 22: cairn.v1.PlanService.constraints:type_name -> cairn.v1.ServiceConstraints
+	20, // 23: cairn.v1.PlanGrant.sites:type_name -> cairn.v1.PlanSite
+	0,  // 24: cairn.v1.PlanAccess.role:type_name -> cairn.v1.PlanAccessRole
+	15, // 25: cairn.v1.PlanDrain.target:type_name -> cairn.v1.PlanPort
+	10, // 26: cairn.v1.PlanHead.latest:type_name -> cairn.v1.PlanMark
+	10, // 27: cairn.v1.PlanHead.base:type_name -> cairn.v1.PlanMark
+	12, // 28: cairn.v1.PlanHead.promise:type_name -> cairn.v1.PlanPromise
+	24, // 29: cairn.v1.PlanHead.pardons:type_name -> cairn.v1.PlanPardon
+	22, // 30: cairn.v1.PlanHead.drains:type_name -> cairn.v1.PlanDrain
+	3,  // 31: cairn.v1.PlanHead.withdrawals:type_name -> cairn.v1.PlanWithdrawal
+	14, // 32: cairn.v1.PlanSwitch.position:type_name -> cairn.v1.PlanPosition
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_plan_proto_init() }
@@ -2444,7 +2525,7 @@ func file_cairn_v1_plan_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_plan_proto_rawDesc), len(file_cairn_v1_plan_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

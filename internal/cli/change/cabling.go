@@ -1,6 +1,7 @@
 package change
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -24,8 +25,6 @@ type Cabling struct {
 	written []plan.Service
 	// idle has the switches that take no services. A change's file does not keep them.
 	idle map[ident.Switch]bool
-	// laid has the services' statuses by their whole names, or is nil. A change's file does not keep them either.
-	laid map[string]*client.ServiceStatus
 }
 
 // CablingOf takes the network of some version with its switches' conditions and its applications' services, and a plan that numbers its
@@ -171,12 +170,15 @@ func (p *Proposal) withdrawsPort() bool {
 
 // CheckPreview objects to each harm that a change would do now, and that its signers were not shown: links may have
 // failed, and applications may have written, since it was drafted. The cluster's plan must be one that it follows.
-func CheckPreview(p *Proposal, current *plan.Plan, cabling *Cabling, now time.Time) error {
+func CheckPreview(ctx context.Context, p *Proposal, current *plan.Plan, cabling *Cabling, tables Tables, now time.Time) error {
 	live, err := newProposal(current, p.Change)
 	if err != nil {
 		return err
 	}
 	live.Cabling = cabling
+	if err := live.Rehearse(ctx, tables); err != nil {
+		return err
+	}
 	is, err := effectOf(live, now, true)
 	if err != nil {
 		return err

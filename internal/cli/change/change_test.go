@@ -291,7 +291,7 @@ func TestApplySeesTheLossOfAPolicyThatNoSampledPairIsUnder(t *testing.T) {
 	for _, l := range n.Links[1:] {
 		live.Links = append(live.Links, &client.Link{A: l.A, APort: l.APort, B: l.B, BPort: l.BPort, Up: true, PlanCost: true})
 	}
-	err := change.CheckPreview(must.Get(d.Finish("")), base, change.CablingOf(base, live, nil, client.AsOf{}), time.Time{})
+	err := change.CheckPreview(t.Context(), must.Get(d.Finish("")), base, change.CablingOf(base, live, nil, client.AsOf{}), nil, time.Time{})
 	if !change.IsObjection(err) || !strings.HasSuffix(err.Error(), "no firewall in reach for the policy from small to tiny") {
 		t.Errorf("got %v", err)
 	}

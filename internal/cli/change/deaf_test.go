@@ -46,7 +46,7 @@ func TestAPreviewFindsTheRouteThatEndsAtASilentSwitch(t *testing.T) {
 		if got := must.Get(change.EffectOf(p, now)).Stopped; !slices.Equal(got, c.stopped) {
 			t.Errorf("%s: the preview stops %v", c.what, got)
 		}
-		if err := change.CheckDrain(p, now); (err != nil) != (c.stopped != nil) {
+		if err := change.CheckDrain(p, now, byRoutes); (err != nil) != (c.stopped != nil) {
 			t.Errorf("%s: the guard says %v", c.what, err)
 		}
 	}

@@ -38,7 +38,7 @@ func TestADrainIsRefusedIfAServiceThatCrossesItHasAnEndWithNoLinkUp(t *testing.T
 		now := time.UnixMicro(base.Founded())
 		p := must.Get(change.Drain(base, now, c.target, time.Hour, ""))
 		p.Cabling = change.CablingOf(base, live, c.conditions, client.AsOf{})
-		if err := change.CheckDrain(p, now); (err != nil) != c.refused || c.refused && !strings.HasPrefix(err.Error(), "pay cannot be moved") {
+		if err := change.CheckDrain(p, now, byRoutes); (err != nil) != c.refused || c.refused && !strings.HasPrefix(err.Error(), "pay cannot be moved") {
 			t.Errorf("draining %v with %d links up: %v", c.target, len(c.up), err)
 		}
 	}

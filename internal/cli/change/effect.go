@@ -51,6 +51,8 @@ type Effect struct {
 	Shortage
 	// Waiting names the services that get no room for their new bandwidth, or none at all if they are new.
 	Waiting []string `json:"waiting,omitempty"`
+	// RoomUnknown says that there may be a shortage, as the change was drafted with no connection.
+	RoomUnknown bool `json:"room_unknown,omitempty"`
 	// Changes lists the routes seen to differ, lost ones first and then by their rise in cost.
 	Changes []RouteChange `json:"changes"`
 }
@@ -157,7 +159,7 @@ func effectOf(p *Proposal, now time.Time, onlyHarms bool) (*Effect, error) {
 		}
 	}
 	e.noteLostReach(before, after)
-	e.Shortage, e.Waiting = p.shortageOf(before, after)
+	e.Shortage, e.Waiting, e.RoomUnknown = p.shortage().without(e.Stopped), p.room.GetWaiting(), p.room == nil && p.bearsOnRoom()
 	for _, end := range drainEnds(p.Base, now) {
 		before, after = base(end), next(end)
 		e.noteLostReach(before, after)

@@ -58,7 +58,7 @@ func TestADrainIsRefusedExactlyWhenTheRouterLosesRoutes(t *testing.T) {
 		}
 		now := time.UnixMicro(base.Founded())
 		p := must.Get(change.Drain(base, now, target, time.Hour, ""))
-		lost, err := routesWithout(base, skipped)-routesWithout(p.Next, skipped), change.CheckDrain(p, now)
+		lost, err := routesWithout(base, skipped)-routesWithout(p.Next, skipped), change.CheckDrain(p, now, byRoutes)
 		if (lost > 0) != change.IsObjection(err) || lost > 0 && !strings.Contains(err.Error(), fmt.Sprintf("lose %d routes: it ", lost)) {
 			t.Fatalf("seed %d: draining %v loses %d routes, and got %v", seed, target, lost, err)
 		}
@@ -84,7 +84,7 @@ func TestADrainIsRefusedExactlyWhenAServiceLosesItsRoute(t *testing.T) {
 		}
 		now := time.UnixMicro(base.Founded())
 		p := must.Get(change.Drain(base, now, target, time.Hour, ""))
-		lost, err := must.Get(change.EffectOf(p, now)).Services.Lost, change.CheckDrain(p, now)
+		lost, err := must.Get(change.EffectOf(p, now)).Services.Lost, change.CheckDrain(p, now, byRoutes)
 		pay := base.Services()[0]
 		_, had := routerOf(base).Route(uint32(pay.From), uint32(pay.To))
 		_, has := routerOf(p.Next).Route(uint32(pay.From), uint32(pay.To))

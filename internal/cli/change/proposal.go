@@ -24,6 +24,8 @@ type Proposal struct {
 	Cabling *Cabling
 	// Withdrawal is an operator's withdrawal of the change, or nil.
 	Withdrawal *pb.PlanWithdrawal
+	// room is what Rehearse found, or nil.
+	room *pb.PlanRoom
 }
 
 func newProposal(base *plan.Plan, c *plan.Change) (*Proposal, error) {
@@ -36,7 +38,7 @@ func newProposal(base *plan.Plan, c *plan.Change) (*Proposal, error) {
 
 // Bytes encodes the proposal as a file.
 func (p *Proposal) Bytes() []byte {
-	wire := &pb.PlanProposal{Format: proposalFormat, Change: p.Change.Bytes(), Cabling: p.Cabling.encode(), Withdrawal: p.Withdrawal}
+	wire := &pb.PlanProposal{Format: proposalFormat, Change: p.Change.Bytes(), Cabling: p.Cabling.encode(), Withdrawal: p.Withdrawal, Room: p.room}
 	for key, value := range p.Base.Records() {
 		wire.Records = append(wire.Records, &pb.PlanRecord{Key: key, Value: value})
 	}
@@ -78,7 +80,7 @@ func ParseProposal(raw []byte) (*Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.Cabling = parseCabling(wire.Cabling)
+	p.Cabling, p.room = parseCabling(wire.Cabling), wire.Room
 	if wire.Withdrawal != nil {
 		if err := p.setWithdrawal(wire.Withdrawal); err != nil {
 			return nil, fmt.Errorf("the withdrawal in this file is void: %w", err)

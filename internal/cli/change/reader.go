@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/process/opaque"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
 // Reader is a client that gives the plan in the form that Cairn's own tools use. It is a Cluster.
@@ -34,6 +35,12 @@ func (r Reader) PlanHead(ctx context.Context, options ...client.ReadOption) (*pl
 		return nil, asOf, err
 	}
 	return opaque.Open(head), asOf, nil
+}
+
+// Tables returns what the controllers place services by.
+func (r Reader) Tables(ctx context.Context, options ...client.ReadOption) (*view.View, error) {
+	tables, _, err := r.Client.Tables(ctx, options...)
+	return opaque.Open(tables), err
 }
 
 // Written is Saved, less the services that are displaced.

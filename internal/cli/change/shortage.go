@@ -1,12 +1,16 @@
 package change
 
 import (
+	"context"
 	"slices"
+	"strings"
 
-	"github.com/cairn-sdn/cairn/internal/state/fabric"
-	"github.com/cairn-sdn/cairn/internal/state/lawful"
-	"github.com/cairn-sdn/cairn/internal/state/room"
-	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/controller/paths"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // Shortage is what a failure or a change does for want of capacity.
@@ -17,154 +21,105 @@ type Shortage struct {
 	NoRoom []string `json:"no_room,omitempty"`
 }
 
-// shortageOf returns that of a change from one world to another. It also names the services that would start to wait for room.
-func (p *Proposal) shortageOf(before, after *world) (short Shortage, waiting []string) {
-	if !p.Cabling.sold(p.Next) || !p.BearsOnRoutes() {
-		return Shortage{}, nil
-	}
-	was, waited := p.Cabling.booked(before)
-	is := newBooking(after, p.Cabling.services(p.Next))
-	broken := is.inherit(was)
-	is.mark()
-	short = is.repair(broken, func(string) bool { return false })
-	return short, Beyond(waited, is.admit())
+// Tables reads what the controllers place services by.
+type Tables func(context.Context, ...client.ReadOption) (*view.View, error)
+
+// Sold reports whether some links have capacities and some services bandwidths. Only then can one lack room.
+func (c *Cabling) Sold(p *plan.Plan) bool {
+	return p.Rules() >= evidence.Rules4 && p.HasCapacities() && slices.ContainsFunc(c.services(p), func(s plan.Service) bool { return s.Bandwidth != 0 })
 }
 
-// inherit gives the services the paths that they had before a change. It returns in order those that must leave theirs: it is
-// down or unlawful now, or no longer fits beside the earlier ones.
-func (b *booking) inherit(was *booking) (broken []int) {
-	former := make(map[string]*holding, len(was.services))
-	for i, s := range was.services {
-		former[s.Name] = was.held[i]
-	}
-	for i, s := range b.services {
-		h := former[s.Name]
-		if h == nil || !b.joins(i, h.Route) {
-			continue
-		}
-		r, rate, wired := route.Route{Switches: h.Switches}, min(h.rate, int64(s.Bandwidth)), true
-		for _, link := range h.Links {
-			id, has := b.linkLike(was.Plan.Link(link))
-			if wired = wired && has; wired {
-				r.Links, r.Cost = append(r.Links, id), r.Cost+uint64(b.carrying.At(id))
-			}
-		}
-		if !wired || !b.allows(i, r) || !b.take(i, b.holding(i, r, rate)) {
-			b.hold(i, &holding{Route: route.Route{Switches: []uint32{uint32(s.From), uint32(s.To)}, Links: []uint32{spoilt}}, rate: rate})
-		}
-		if slices.ContainsFunc(b.held[i].Links, b.down) {
-			broken = append(broken, i)
-		}
-	}
-	return broken
+// bearsOnRoom reports whether the change may leave a service without room. An undrain is never held up for that.
+func (p *Proposal) bearsOnRoom() bool {
+	drains, _ := p.Drains() // The change has been parsed before.
+	return p.Cabling.Sold(p.Next) && p.BearsOnRoutes() && (!p.Change.OnCall || len(drains) > 0)
 }
 
-// few is the most broken paths that are all repaired by the controllers' own search.
-const few = 16
-
-// repair gives new paths to some services whose paths are broken, earliest first, but for those that are known to be lost.
-// One that finds no room overbooks its cheapest route, and stops unless others then make way.
-func (b *booking) repair(broken []int, lost func(name string) bool) (short Shortage) {
-	were, stuck, detours := make([]*holding, len(broken)), []int(nil), map[breach][]detour{}
-	giveUp := func(k int) { b.hold(broken[k], &holding{lanes: were[k].lanes, rate: were[k].rate, broken: true}) }
-	for k, i := range broken {
-		if were[k] = b.held[i]; lost(b.services[i].Name) {
-			giveUp(k)
-		} else if len(broken) <= few || b.terms[i].Limits != nil {
-			b.hold(i, nil)
-		}
-	}
-	for k, i := range broken {
-		if h := b.held[i]; h != nil && h != were[k] { // It is lost, or has moved already.
-			continue
-		}
-		moved, sure := false, false
-		if b.held[i] != nil {
-			moved, sure = b.bypass(i, detours)
-		}
-		met := true
-		if !sure {
-			moved, met = b.move(i, were[k].rate)
-		}
-		if met && !moved {
-			b.hold(i, &holding{broken: true})
-			stuck = append(stuck, k)
-		} else if !moved {
-			giveUp(k)
-		}
-	}
-	cheapest, unmoved := make([]*holding, len(broken)), map[fabric.Lane]int{}
-	for _, k := range stuck {
-		cheapest[k] = b.cheapest(broken[k], were[k].rate)
-		for _, lane := range b.overbooks(cheapest[k]) {
-			unmoved[lane]++
-		}
-	}
-	for _, k := range stuck {
-		i, h := broken[k], cheapest[k]
-		if h == nil {
-			giveUp(k)
-			continue
-		}
-		for _, lane := range b.overbooks(h) {
-			b.makeWay(h, lane, unmoved)
-		}
-		full, j := b.overbooks(h), b.partners[i]
-		if len(full) == 0 && (j == alone || !b.held[j].carries() || !lawful.Share(b.Plan, &b.services[i], &b.services[j], h.Route, b.held[j].Route)) {
-			b.hold(i, h)
-			continue
-		}
-		short.NoRoom = append(short.NoRoom, b.services[i].Name)
-		for _, lane := range full {
-			short.Overbooked = append(short.Overbooked, b.Plan.LinkText(b.Plan.Link(lane.Link())))
-		}
-	}
-	slices.Sort(short.NoRoom)
-	slices.Sort(short.Overbooked)
-	short.Overbooked = slices.Compact(short.Overbooked)
-	return short
-}
-
-// cheapest returns the holding that a service would have if links had no limits, or nil.
-func (b *booking) cheapest(i int, rate int64) *holding {
-	n := b.left
-	if j := b.partners[i]; j != alone && b.held[j].carries() {
-		n = n.Avoiding(lawful.PairOf(b.Plan, &b.services[i], &b.services[j], nil).Beside(b.held[j].Route))
-	}
-	r, ok := n.Route(b.terms[i])
-	if !ok {
-		if r, ok = b.left.Route(b.terms[i]); !ok {
-			return nil
-		}
-	}
-	return b.holding(i, r, rate)
-}
-
-// excess returns by how much the traffic of a lane would exceed its capacity with one more holding.
-func (b *booking) excess(h *holding, lane fabric.Lane) int64 {
-	return h.of(lane) - b.spare[lane] - b.unused[lane]
-}
-
-// overbooks returns the lanes that have an excess with one more holding, which may be nil.
-func (b *booking) overbooks(h *holding) []fabric.Lane {
-	if h == nil {
+// Rehearse plays the change on the controllers' own code, if it bears on room, and keeps what comes of it. It must follow the setting of Cabling.
+func (p *Proposal) Rehearse(ctx context.Context, tables Tables) error {
+	if !p.bearsOnRoom() {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(h.lanes), func(lane fabric.Lane) bool { return b.excess(h, lane) <= 0 })
+	v, err := tables(ctx)
+	if err != nil {
+		return err
+	}
+	next, err := v.Plan().After(p.Change)
+	if err != nil {
+		return err
+	}
+	short, err := paths.NewRehearsal(v).Change(ctx, next)
+	if err != nil {
+		return err
+	}
+	named := shortageOf(next, short)
+	p.room = &pb.PlanRoom{Overbooked: named.Overbooked, NoRoom: named.NoRoom, Waiting: wholeNames(next, short.Waiting)}
+	return nil
 }
 
-// makeWay moves the latest services off a lane that a holding would overbook, until too many of the lane's have failed to move.
-func (b *booking) makeWay(h *holding, lane fabric.Lane, unmoved map[fabric.Lane]int) {
-	b.book(h, +1)
-	defer b.book(h, -1)
-	for _, i := range slices.Backward(b.users[lane]) {
-		if b.excess(nil, lane) <= 0 || unmoved[lane] >= room.MaxUnmoved {
-			return
-		}
-		if own := b.held[i]; own.carries() && own.of(lane) > 0 {
-			if moved, _ := b.move(i, own.rate); !moved {
-				unmoved[lane]++
-			}
-		}
+// crowd finds each failure's shortage. It must follow tally. It returns the services that have no room already.
+func (s *simulator) crowd(ctx context.Context, tables *view.View) ([]string, error) {
+	rehearsal := paths.NewRehearsal(tables)
+	_, lacking, err := rehearsal.Rest(ctx)
+	if err != nil {
+		return nil, err
 	}
+	failures := make([]paths.Failure, len(s.failures))
+	for i := range failures {
+		f := &s.failures[i]
+		failures[i] = paths.Failure{Links: f.links, Dead: f.dead, Lost: func(service *plan.Service) bool {
+			name := wholeName(s.Plan, service)
+			_, lost := slices.BinarySearch(f.Lost, name)
+			return lost && !slices.Contains(f.Unpaired, name)
+		}}
+	}
+	shortages, err := rehearsal.Fail(ctx, failures)
+	for i, short := range shortages {
+		f := &s.failures[i]
+		// Of a pair that is left one route, Lost has a half already.
+		named := shortageOf(s.Plan, short)
+		spared := slices.DeleteFunc(slices.Clone(f.Unpaired), func(name string) bool {
+			return slices.ContainsFunc(short.Stopped, func(half plan.Service) bool {
+				return wholeName(s.Plan, &half) == name && slices.Contains(named.NoRoom, strings.TrimSuffix(name, half.Name)+half.DiverseFrom())
+			})
+		})
+		f.Shortage = named.without(slices.Concat(f.Lost, spared))
+	}
+	return wholeNames(s.Plan, lacking), err
+}
+
+// without leaves out some services, which are known to stop for want of a route.
+func (s Shortage) without(stopped []string) Shortage {
+	if s.NoRoom = Beyond(stopped, s.NoRoom); len(s.NoRoom) == 0 {
+		return Shortage{}
+	}
+	return s
+}
+
+// shortage returns what Rehearse found.
+func (p *Proposal) shortage() Shortage { return Shortage{p.room.GetOverbooked(), p.room.GetNoRoom()} }
+
+func shortageOf(p *plan.Plan, short paths.Shortage) Shortage {
+	named := Shortage{NoRoom: wholeNames(p, short.Stopped)}
+	for _, id := range short.Overbooked {
+		named.Overbooked = append(named.Overbooked, p.LinkText(p.Link(id)))
+	}
+	slices.Sort(named.Overbooked)
+	return named
+}
+
+// wholeName returns that of one of a view's services: an application's is APPLICATION/NAME.
+func wholeName(p *plan.Plan, s *plan.Service) string {
+	if s.Owner == 0 {
+		return s.Name
+	}
+	return p.Grant(s.Owner).Name + "/" + s.Name
+}
+
+func wholeNames(p *plan.Plan, services []plan.Service) (names []string) {
+	for i := range services {
+		names = append(names, wholeName(p, &services[i]))
+	}
+	slices.Sort(names)
+	return names
 }

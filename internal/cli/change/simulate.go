@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
 // Simulation is what each single failure would cost.
@@ -46,7 +47,8 @@ type simulator struct {
 }
 
 // Simulate tries each failure of some kinds by itself, on a cabling and with the drains that hold at a block time.
-func Simulate(ctx context.Context, p *plan.Plan, cabling *Cabling, now time.Time, kinds []FailureKind) (*Simulation, error) {
+// If bandwidth is Sold, it needs the tables of the same version.
+func Simulate(ctx context.Context, p *plan.Plan, cabling *Cabling, tables *view.View, now time.Time, kinds []FailureKind) (*Simulation, error) {
 	ground, err := groundOf(p, cabling)
 	if err != nil {
 		return nil, err
@@ -60,8 +62,10 @@ func Simulate(ctx context.Context, p *plan.Plan, cabling *Cabling, now time.Time
 	s.sever()
 	s.constrain(ctx)
 	r := s.tally()
-	if cabling.sold(p) {
-		r.Waiting = s.crowd(ctx, cabling)
+	if tables != nil {
+		if r.Waiting, err = s.crowd(ctx, tables); err != nil {
+			return nil, err
+		}
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()

@@ -166,7 +166,7 @@ func TestSimulationAgreesWithASearchForEveryServiceAfterEveryFailure(t *testing.
 		if seed%5 == 0 {
 			kinds = kinds[seed%3:][:1]
 		}
-		result := must.Get(change.Simulate(t.Context(), p, w.cabling(p), now, kinds))
+		result := must.Get(change.Simulate(t.Context(), p, w.cabling(p), nil, now, kinds))
 		for i, f := range result.Failures {
 			failure := fmt.Sprint(f.Kind, " ", f.Name)
 			if got := [2][]string{f.Lost, f.Unpaired}; !reflect.DeepEqual(got, want[failure]) || !slices.Contains(kinds, f.Kind) {

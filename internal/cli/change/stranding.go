@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
 // CheckDrain objects to an on-call change whose drain ends a longer one early, or at any time leaves a service or two
 // other switches with no route, or a service with no room, or that a service may not be able to leave. It judges the planned links, and also those of the change's cabling.
-func CheckDrain(p *Proposal, now time.Time) error {
+// It must follow Rehearse. It calls crossing only if a service may be unable to move. Where that gives nil, routes stand for paths.
+func CheckDrain(p *Proposal, now time.Time, crossing func() (Crossers, error)) error {
 	d, err := p.Drains()
 	if err != nil {
 		return err
@@ -62,29 +62,25 @@ func CheckDrain(p *Proposal, now time.Time) error {
 	more = Beyond(services, more)
 	objections = append(objections, objectTo("stopped", more,
 		"this would drop the traffic of %s: the paths that are left cross a link that is not usable or lets no service in, or a switch that takes no new rules or has lost its filter", some(more, ", ")))
-	short, _ := p.shortageOf(liveBefore(now), liveAfter(now))
+	short := p.shortage().without(slices.Concat(services, more))
 	objections = append(objections, objectTo("no room", short.NoRoom,
 		"no path that is left has room for %s, so the drain would overbook links, and those services would then be stopped", some(short.NoRoom, ", ")))
-	sending := p.Cabling.sending(all)
-	held := immovable(plannedBefore(now), liveBefore(now), d, sending)
-	unheard := Beyond(held, p.Cabling.unheeding(liveBefore(now), d, sending))
+	live := liveBefore(now)
+	doubtful := p.Cabling.doubtful(live)
+	if len(doubtful) == 0 {
+		return Together(objections...)
+	}
+	crossers, err := crossing()
+	if err != nil {
+		return Together(append(objections, Unchecked(err))...)
+	} else if crossers == nil {
+		crossers = plannedBefore(now).crossers(d, doubtful)
+	}
+	held, unheard := p.Cabling.immovable(live, d, doubtful, crossers)
 	objections = append(objections, objectTo("immovable", held,
 		"%s cannot be moved, and may go on crossing what is drained: every link of an end is down, as it also is while only its agent is dead", some(held, ", ")), objectTo("immovable", unheard,
 		"%s cannot be moved, and may go on crossing what is drained: the ingress or waypoint that sends it there is absent", some(unheard, ", ")))
 	return Together(objections...)
-}
-
-// immovable names the services that have no link up at an end, and whose planned routes meet a drain. Their switches may still forward.
-func immovable(planned, live *world, d Drains, all []plan.Service) (names []string) {
-	cutOff := func(sw ident.Switch) bool { return !slices.ContainsFunc(live.Plan.LinksOf(sw), live.usable) }
-	stuck := slices.DeleteFunc(slices.Clone(all), func(s plan.Service) bool { return !cutOff(s.From) && !cutOff(s.To) })
-	for i, way := range planned.ways(stuck) {
-		if way.Found && slices.ContainsFunc(way.Links, func(id uint32) bool { return d.Covers(planned.Plan.Link(id)) }) {
-			names = append(names, stuck[i].Name)
-		}
-	}
-	slices.Sort(names)
-	return names
 }
 
 // drainEnds returns in order the later moments at which a plan's drains end.

@@ -197,6 +197,9 @@ func printEffect(line printer, e *change.Effect) {
 		list("OVERBOOKED", "; ", e.Overbooked)
 		list("STOPPED, for want of room", ", ", e.NoRoom)
 		list("WAITING, as no path has room for their bandwidth", ", ", e.Waiting)
+		if e.RoomUnknown {
+			line("  NOT KNOWN with no connection: which services are left no room. 'plan apply' objects if one is.")
+		}
 		list("NO LONGER KEPT from a link or duct that they avoid", ", ", e.Loosened)
 		list("DISPLACED, so that they carry nothing", ", ", e.Displaced)
 		list("ALREADY AT a port and VLAN that the change uses", ", ", e.Sharing)

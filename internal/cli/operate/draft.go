@@ -250,7 +250,7 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 			return err
 		}
 		if p.BearsOnRoutes() {
-			if p.Cabling, err = from.cabling(); err != nil {
+			if err := from.study(p); err != nil {
 				return err
 			}
 		}

@@ -111,7 +111,9 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 		if p.Cabling, err = liveCabling(ctx, cluster, base, len(p.Next.Services()) > 0); err != nil {
 			return err
 		}
-		readPathsInHaste(ctx, cluster, p)
+		if err := p.Rehearse(ctx, cluster.Tables); err != nil {
+			return err
+		}
 		if err := showReview(show, changeDocument{p}, asOf.Time); err != nil {
 			return err
 		}

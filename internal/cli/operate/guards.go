@@ -65,7 +65,7 @@ func judgeRoutes(ctx context.Context, cluster Cluster, p *change.Proposal, curre
 	if err != nil {
 		return err
 	}
-	return change.CheckPreview(p, current, cabling, now)
+	return change.CheckPreview(ctx, p, current, cabling, cluster.Tables, now)
 }
 
 // judgeHealth looks at the voters, their speed and their releases, and at what new rules would stop. If patient, it gives them a few seconds to pass, as some are slow to vote again after an earlier change of members.
@@ -132,14 +132,25 @@ func judgeDrain(ctx context.Context, cluster Cluster, p *change.Proposal) error 
 		return err
 	}
 	clock := change.CheckClock(asOf.Time, time.Now())
-	readPathsInHaste(ctx, cluster, &live)
-	return change.Together(clock, change.CheckDrain(&live, asOf.Time))
+	rehearsed := rehearseInTime(ctx, cluster, &live)
+	return change.Together(clock, rehearsed, change.CheckDrain(&live, asOf.Time, func() (change.Crossers, error) {
+		if p.Base.Rules() < evidence.Rules4 { // No switch has reported a path yet.
+			return nil, nil
+		}
+		return crossers(ctx, cluster, p)
+	}))
 }
 
-// readPathsInHaste is readPaths for a drain, which must not wait for busy controllers to list every service. It can be judged without.
-func readPathsInHaste(ctx context.Context, cluster Cluster, p *change.Proposal) {
-	const patience = 10 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	_ = readPaths(ctx, cluster, p.Base, p.Cabling)
+// rehearseInTime leaves a quarter of the time for the drain's other checks, so that the on-call hears of all that they find.
+func rehearseInTime(ctx context.Context, cluster Cluster, p *change.Proposal) error {
+	if deadline, limited := ctx.Deadline(); limited {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)*3/4)
+		defer cancel()
+	}
+	err := p.Rehearse(ctx, cluster.Tables)
+	if err != nil && ctx.Err() != nil {
+		return change.Unchecked(errors.New("there was no time to learn which services would be left no room; give a longer --timeout"))
+	}
+	return err
 }

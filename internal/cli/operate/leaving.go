@@ -3,6 +3,7 @@ package operate
 import (
 	"context"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"time"
@@ -36,9 +37,9 @@ func awaitLeaving(ctx context.Context, cluster Cluster, p *change.Proposal, time
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
-		names, err := crossing(ctx, cluster, p)
+		found, err := crossers(ctx, cluster, p)
 		if err == nil {
-			if left = names; len(left) == 0 {
+			if left = slices.Sorted(maps.Keys(found)); len(left) == 0 {
 				return nil, nil
 			}
 		}
@@ -52,8 +53,8 @@ func awaitLeaving(ctx context.Context, cluster Cluster, p *change.Proposal, time
 	}
 }
 
-// crossing names the services on a change's drains, all at one fresh version. It passes over one that ends at a drained switch and has no path.
-func crossing(ctx context.Context, cluster Cluster, p *change.Proposal) (names []string, _ error) {
+// crossers returns the services on a change's drains, all at one fresh version. It passes over one that ends at a drained switch and has no path.
+func crossers(ctx context.Context, cluster Cluster, p *change.Proposal) (change.Crossers, error) {
 	drains, err := p.Drains()
 	if err != nil {
 		return nil, err
@@ -79,14 +80,14 @@ func crossing(ctx context.Context, cluster Cluster, p *change.Proposal) (names [
 	if err := asking.Wait(); err != nil {
 		return nil, err
 	}
+	all := change.Crossers{}
 	for i, d := range drains {
 		sw := p.Next.Switch(d.Switch).Name
 		for _, s := range found[i] {
 			if stopped := d.Port == "" && len(s.Path) == 0 && (s.From == sw || s.To == sw); !stopped {
-				names = append(names, path.Join(s.Application, s.Name))
+				all[path.Join(s.Application, s.Name)] = s.Path
 			}
 		}
 	}
-	slices.Sort(names)
-	return slices.Compact(names), nil
+	return all, nil
 }

@@ -9,6 +9,9 @@ import (
 )
 
 func (c *cluster) ServicesVia(_ context.Context, sw, port string, _ ...client.ReadOption) ([]*client.ServiceStatus, client.AsOf, error) {
+	if c.via == nil {
+		return nil, client.AsOf{}, nil
+	}
 	services, err := c.via(sw, port)
 	return services, client.AsOf{Version: c.version}, err
 }

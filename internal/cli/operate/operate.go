@@ -22,6 +22,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/desk"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
 // Cluster is what these commands need of a *client.Client.
@@ -34,8 +35,7 @@ type Cluster interface {
 	Hold(context.Context, ...client.ReadOption) (client.AsOf, error)
 	Release(version uint64)
 	Written(context.Context, *plan.Plan, ...client.ReadOption) ([]plan.Service, error)
-	PlannedServices(context.Context, ...client.ReadOption) ([]*client.ServiceStatus, client.AsOf, error)
-	ListServices(_ context.Context, application string, _ ...client.ReadOption) ([]*client.ServiceStatus, client.AsOf, error)
+	Tables(context.Context, ...client.ReadOption) (*view.View, error)
 	ServicesVia(_ context.Context, sw, port string, _ ...client.ReadOption) ([]*client.ServiceStatus, client.AsOf, error)
 	// Bypassing is read.Bypassing.
 	Bypassing(_ context.Context, _ *plan.Plan, services, written []plan.Service) (bypassing, doubtful []plan.Service, _ error)

@@ -25,6 +25,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -50,8 +51,8 @@ type cluster struct {
 	written []plan.Service
 	// switches has those of which the view says anything.
 	switches []*client.Switch
-	// laid has the statuses of the services that have any.
-	laid []*client.ServiceStatus
+	// tables is what Tables last gave.
+	tables *view.View
 	// via answers for the services at a switch or port.
 	via func(sw, port string) ([]*client.ServiceStatus, error)
 	// holds counts those that have not been released.

@@ -68,8 +68,8 @@ type outset struct {
 	now  time.Time
 	// age is how long ago now was, if the plan is stale.
 	age time.Duration
-	// cabling gives the state of the links, or nil for a network that is not built yet.
-	cabling func() (*change.Cabling, error)
+	// study gives a change the state of the links, unless the network is not built yet. With a connection it also rehearses it.
+	study func(*change.Proposal) error
 	// desk is empty if there is no connection.
 	desk desk.Folder
 }
@@ -91,20 +91,27 @@ func (connect Connect) starting(cmd *cobra.Command) func() (outset, error) {
 			defer cluster.Close()
 			p, asOf, err := cluster.Plan(cmd.Context())
 			warnIfStale(cmd, asOf)
-			return outset{p, asOf.Time, asOf.Age, func() (*change.Cabling, error) {
+			return outset{p, asOf.Time, asOf.Age, func(drafted *change.Proposal) error {
 				cluster, err := connect()
 				if err != nil {
-					return nil, err
+					return err
 				}
 				defer cluster.Close()
-				return liveCabling(cmd.Context(), cluster, p, true) // A change that is drafted after this one may add the first service.
+				// A change that is drafted after this one may add the first service.
+				if drafted.Cabling, err = liveCabling(cmd.Context(), cluster, p, true); err != nil {
+					return err
+				}
+				return drafted.Rehearse(cmd.Context(), cluster.Tables)
 			}, cluster.Desk}, err
 		}
 		d, err := readDocument(*after)
 		if err != nil {
 			return outset{}, err
 		}
-		return outset{d.result(), time.Now(), 0, func() (*change.Cabling, error) { return d.cabling(), nil }, ""}, nil
+		return outset{d.result(), time.Now(), 0, func(drafted *change.Proposal) error {
+			drafted.Cabling = d.cabling()
+			return nil
+		}, ""}, nil
 	}
 }
 
@@ -114,7 +121,7 @@ func outsetIn(path string) (outset, error) {
 	if err != nil {
 		return outset{}, err
 	}
-	return outset{held.Head.View.Plan(), time.Now(), 0, func() (*change.Cabling, error) { return nil, nil }, ""}, nil
+	return outset{held.Head.View.Plan(), time.Now(), 0, func(*change.Proposal) error { return nil }, ""}, nil
 }
 
 // liveCabling reads the links, and the switches' conditions too if it is for services, which alone heed them.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,7 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
-	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
 type simulation struct {
@@ -83,11 +84,7 @@ func Simulate(connect Connect) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		p, cabling, err := viewAt(cmd.Context(), cluster, client.At(asOf.Version))
-		if cluster.Release(asOf.Version); err != nil {
-			return err
-		}
-		result, err := change.Simulate(cmd.Context(), p, cabling, asOf.Time, kinds)
+		result, err := simulateAt(cmd.Context(), cluster, asOf, kinds)
 		if err != nil {
 			return err
 		}
@@ -96,27 +93,24 @@ func Simulate(connect Connect) *cobra.Command {
 	return cmd
 }
 
-// viewAt reads the plan and the cabling of one version.
-func viewAt(ctx context.Context, cluster Cluster, version client.ReadOption) (*plan.Plan, *change.Cabling, error) {
+// simulateAt releases the hold on a version once it has read that.
+func simulateAt(ctx context.Context, cluster Cluster, asOf client.AsOf, kinds []change.FailureKind) (*change.Simulation, error) {
+	version, release := client.At(asOf.Version), sync.OnceFunc(func() { cluster.Release(asOf.Version) })
+	defer release()
 	p, _, err := cluster.Plan(ctx, version)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	cabling, err := liveCabling(ctx, cluster, p, len(p.Services()) > 0, version)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return p, cabling, readPaths(ctx, cluster, p, cabling, version)
-}
-
-// readPaths tells a cabling where the services lie.
-func readPaths(ctx context.Context, cluster Cluster, p *plan.Plan, cabling *change.Cabling, options ...client.ReadOption) error {
-	return cabling.ReadPaths(p, func(application string) (statuses []*client.ServiceStatus, err error) {
-		if application == "" {
-			statuses, _, err = cluster.PlannedServices(ctx, options...)
-		} else {
-			statuses, _, err = cluster.ListServices(ctx, application, options...)
+	var tables *view.View
+	if cabling.Sold(p) {
+		if tables, err = cluster.Tables(ctx, version); err != nil {
+			return nil, err
 		}
-		return statuses, err
-	})
+	}
+	release()
+	return change.Simulate(ctx, p, cabling, tables, asOf.Time, kinds)
 }

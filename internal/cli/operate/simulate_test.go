@@ -2,11 +2,16 @@ package operate
 
 import (
 	"context"
-	"slices"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/controller/paths"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
 func TestSimulateNamesWhatEachFailureWouldLose(t *testing.T) {
@@ -36,24 +41,41 @@ func TestSimulateAndThePreviewsNameTheServicesThatFindNoRoom(t *testing.T) {
 	s.says("cairnctl drain w2 3"+onCallKey, "certified")
 }
 
-func (c *cluster) PlannedServices(ctx context.Context, _ ...client.ReadOption) ([]*client.ServiceStatus, client.AsOf, error) {
-	return c.ListServices(ctx, "")
+// Tables has the controllers place the services of each plan beside those of the plans that were read before. Every link is up.
+func (c *cluster) Tables(ctx context.Context, _ ...client.ReadOption) (*view.View, error) {
+	if c.tables == nil {
+		tree := view.Genesis(c.plan).Tree().Edit()
+		tree.Put(fact.RulesKey(), []byte{byte(c.plan.Rules())})
+		for sw := range ident.Switch(c.plan.NumSwitches()) {
+			tree.Put(fact.AppendStreamKey(nil, sw), (&fact.Stream{Generation: 1}).Append(nil))
+			forwards := segment.Condition{Kind: segment.Forwards}.Entry()
+			tree.Put(fact.AppendEntryKey(nil, sw, forwards.Key), fact.AppendDate(fact.AppendFlow(nil, forwards.Flow()), 1))
+			for _, id := range c.plan.LinksOf(sw) {
+				w, first := c.plan.Link(id).From(sw), fact.Counter{Generation: 1, N: 1}
+				up := fact.Port{End: fact.End{Switch: sw, Name: w.Port, Counter: first}, Cost: w.Floor, PlanCost: true, Peer: fact.End{Switch: w.Peer, Name: w.PeerPort, Counter: first}}
+				tree.Put(fact.AppendPortKey(nil, sw, w.Port), up.Append(nil))
+			}
+		}
+		c.tables = must.Get(view.FromTree(tree.Commit(), c.version, c.plan.Founded(), nil))
+	}
+	sketch := c.tables.Sketch(c.tables.Time() + time.Minute.Microseconds())
+	sketch.Replan(c.plan)
+	rested, _, err := paths.NewRehearsal(sketch.Finish()).Rest(ctx)
+	if err == nil {
+		c.tables = rested.At(c.version, rested.Time()+time.Minute.Microseconds())
+	}
+	return c.tables, err
 }
 
-func (c *cluster) ListServices(_ context.Context, application string, _ ...client.ReadOption) ([]*client.ServiceStatus, client.AsOf, error) {
-	return slices.DeleteFunc(slices.Clone(c.laid), func(s *client.ServiceStatus) bool { return s.Application != application }), client.AsOf{}, nil
-}
-
-// Placed afresh, a would have the direct link. It lost that to b while it was down.
-func TestSimulateAndADrainGoByThePathsThatTheServicesHave(t *testing.T) {
+// Placed afresh, a would have the direct link. It left that to b when it was raised.
+func TestSimulateADrainAndAPreviewGoByThePathsThatTheServicesHave(t *testing.T) {
 	s := founded(t)
-	s.change("--capacity w2,3,100M --capacity fw,2,100M --service a,10.0.0.0/8,e2,w2,bandwidth=60M --service b,11.0.0.0/8,e2,w2,bandwidth=60M")
-	s.cluster.laid = []*client.ServiceStatus{{Name: "a", Path: []string{"e2", "fw", "w2"}}, {Name: "b", Path: []string{"e2", "w2"}}}
+	s.change("--capacity w2,3,100M --capacity fw,2,100M --service a,10.0.0.0/8,e2,w2,bandwidth=10M --service b,11.0.0.0/8,e2,w2,bandwidth=70M")
+	s.change("--service a,10.0.0.0/8,e2,w2,bandwidth=80M")
 	s.says("cairnctl simulate --each link", "link w2:3 - e2:3 leaves no room for 1: b\n")
 	s.says("cairnctl drain w2 3 --dry-run", "STOPPED, for want of room: b\n")
 	s.refuses("cairnctl drain w2 3"+onCallKey, "has room for b,")
-	s.change("--service a,10.0.0.0/8,e2,w2,bandwidth=90M")
-	s.cluster.laid[0] = &client.ServiceStatus{Name: "a", Path: []string{"e2", "w2"}, Reason: "not_raised"}
-	s.cluster.down = append(s.cluster.down, netfile.Port{Switch: "fw", Name: "2"})
-	s.says("cairnctl simulate", "NO ROOM NOW for their bandwidth: a\n")
+	s.says("cairnctl plan draft unwire --unwire fw,2", "STOPPED, for want of room: a\n")
+	s.says("cairnctl plan review unwire", "STOPPED, for want of room: a\n")
+	s.says("cairnctl plan draft later --after unwire --capacity w2,3,50M", "NOT KNOWN with no connection")
 }

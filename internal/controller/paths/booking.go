@@ -28,6 +28,8 @@ type queues struct {
 	admitted, queued, waiting, overbooking set[*service]
 	// torn has those that hold room, and lack a rule.
 	torn set[*service]
+	// riders has those that hold room, and are on a backup.
+	riders set[*service]
 }
 
 func (q *queues) enqueue(s *service) {
@@ -36,6 +38,7 @@ func (q *queues) enqueue(s *service) {
 	q.waiting.put(s, s.state == room.Waiting || s.state == room.Capped)
 	q.overbooking.put(s, s.state == room.Overbooking)
 	q.torn.put(s, s.rate != 0 && !s.whole)
+	q.riders.put(s, s.rate != 0 && s.works && s.onBackup)
 }
 
 // judgeBooking has a line's way back follow its twin, which alone is admitted.
@@ -84,6 +87,14 @@ func (x *index) noteRights(old *view.View) {
 }
 
 func byRank(a, b *service) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.ID, b.ID)) }
+
+// ranked puts the services that a round has taken in the order in which they get room. Which round it is must have no say in that.
+func (x *index) ranked(services []*service) []*service {
+	if x.limited {
+		slices.SortFunc(services, byRank)
+	}
+	return services
+}
 
 // earliest returns up to so many services with the best ranks, in order.
 func earliest(services []*service, limit int) (kept []*service) {

@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/route"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -57,6 +58,8 @@ type Deriver struct {
 	index *index
 	// open is over the links that take services, and steady over those of them that are not shaky.
 	open, steady route.Hierarchy
+	// paper is nil unless it serves a Rehearsal.
+	paper *paper
 }
 
 // work is one round's derivation.
@@ -87,13 +90,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.index != nil && d.index.Reaches(r.View) && d.index.limited == r.View.Plan().HasCapacities() {
-		d.index.advance(r.View)
-	} else {
-		d.index = nil // It is large.
-		d.index = newIndex(r.View)
-	}
-	x := d.index
+	x := d.at(r.View)
 	w := &work{
 		Round: r, index: x, pace: x.pace(r), routers: d.routers(router), now: r.View.Time(),
 		out: orders{}, placed: map[fabric.Lane]int64{}, moved: map[*service][]claim{}, overbooked: sync.OnceValue(x.overbookedRoom),
@@ -110,13 +107,27 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	for _, due := range [...]set[*service]{x.moving, x.parted} {
 		w.serve(w.fairly(slices.DeleteFunc(slices.Collect(maps.Keys(due)), func(s *service) bool { return !x.TakesRules(s.From) })), w.spanning(moveWork), moveWork)
 	}
+	w.dismount()
 	if w.admit(in); !r.Resumed {
-		w.review()
+		w.review(d.paper.overlooks)
 	}
-	w.protect()
+	if d.paper == nil { // Backups matter only to the failure after.
+		w.protect()
+	}
 	w.sweep()
 	w.expire()
 	return w.decide()
+}
+
+// at moves the index to a version.
+func (d *Deriver) at(v *view.View) *index {
+	if d.index != nil && d.index.Reaches(v) && d.index.limited == v.Plan().HasCapacities() {
+		d.index.advance(v)
+	} else {
+		d.index = nil // It is large.
+		d.index = newIndex(v)
+	}
+	return d.index
 }
 
 func (w *work) spanning(bound int) int { return min(w.span(), usualSpan) * bound }
@@ -153,7 +164,7 @@ func (w *work) urgent() (_, _ []*service) {
 
 // serve sees to the first services of a list, within a bound.
 func (w *work) serve(services []*service, bound, dear int) {
-	for _, steps := range w.visits(w.take(services, bound, dear), (&errand{searches: w.spanning(searchWork)}).of) {
+	for _, steps := range w.visits(w.ranked(w.take(services, bound, dear)), (&errand{searches: w.spanning(searchWork)}).of) {
 		w.out.add(steps)
 	}
 }
@@ -183,7 +194,7 @@ func (w *work) take(services []*service, bound, dear int) (taken []*service) {
 
 // review starts to move the paths whose turn it is onto their routes. Those come first that have no second backup, as they are on one.
 // In a storm routes change faster than paths could follow, so few are looked at.
-func (w *work) review() {
+func (w *work) review(overlooks func(*service) bool) {
 	p := shortPeriod
 	if w.services.len() > many {
 		if p = longPeriod; w.recovering && !w.stormy {
@@ -195,7 +206,7 @@ func (w *work) review() {
 		for ; phase < len(w.byPhase); phase += int(p) {
 			for _, id := range w.byPhase[phase] {
 				switch s := w.services.at(id); {
-				case !s.works || w.moving.has(s) || !w.TakesRules(s.From) || w.outOfSight(s):
+				case !s.works || overlooks(s) || w.moving.has(s) || !w.TakesRules(s.From) || w.outOfSight(s):
 				case !s.onBackup && again && w.services.len() > several && w.age(s.rerouted) > straying:
 				case !s.onBackup:
 					direct = append(direct, s)

@@ -15,6 +15,7 @@ import (
 const (
 	// shedWork is in searches. A storm leaves stormShedWork.
 	shedWork, stormShedWork = 2048, 256
+	fixedLanes              = 16
 	// overbooking is how long a path that does not fit goes on after it has come. Most failures are over by then.
 	overbooking = int64(30 * time.Second / time.Microsecond)
 	// atOnce is how far apart two paths may have come to a lane, and count as having come together. A new service that raced a move must not win.
@@ -23,6 +24,23 @@ const (
 
 // sheds holds for one round in 16. That outlasts a decision's way into the view, so that no overbooking is undone twice.
 func (r Round) sheds() bool { return r.Rarity() > Rare }
+
+// dismount takes the services with a bandwidth off their backups. All that one failure has put there go together, and so by rank,
+// where a review would take each in its turn. In a storm that is left to the reviews.
+func (w *work) dismount() {
+	if w.Resumed || w.stormy || !w.calm && w.ticks() == 0 {
+		return
+	}
+	due := slices.DeleteFunc(slices.Collect(maps.Keys(w.riders)), func(s *service) bool {
+		return w.moving.has(s) || !w.TakesRules(s.From) || w.outOfSight(s) || !w.calm && w.age(w.ridingSince(s)) < riding
+	})
+	due = w.ranked(w.take(w.fairly(due), w.spanning(moveWork), moveWork))
+	for _, steps := range w.visits(due, (&errand{aim: keeping, searches: w.spanning(searchWork)}).of) {
+		if !slices.ContainsFunc(steps, w.leadsIntoDoubt) {
+			w.out.add(steps)
+		}
+	}
+}
 
 // reclaim moves the services that overbook onto paths with room, before anybody else gets that. Those that fit by now say so.
 func (w *work) reclaim() {
@@ -57,10 +75,20 @@ func (w *work) shed() {
 	if w.stormy {
 		e.searches = stormShedWork
 	}
-	for i := 0; i < len(lanes) && e.searches > 0; i++ {
-		e.searches--
-		w.relieve(lanes[(start+i)%len(lanes)], e)
+	// The first lanes go in one order in every round, so that the clock has no say in who stops unless there are many.
+	fixed := min(len(lanes), fixedLanes)
+	lanes = slices.Concat(lanes[:fixed], lanes[max(start, fixed):], lanes[fixed:max(start, fixed)])
+	var doomed []*service
+	for i, whole := 0, e.searches; i < len(lanes); i++ {
+		if i == fixed {
+			e.searches = max(e.searches, whole/2)
+		}
+		if e.searches > 0 {
+			e.searches--
+			doomed = append(doomed, w.relieve(lanes[i], e)...)
+		}
 	}
+	w.stop(doomed)
 }
 
 // user is a working service whose path has a part of a lane, and came there at a date.
@@ -126,16 +154,16 @@ func (w *work) arrival(s *service, lane fabric.Lane, explained bool) int64 {
 	return came
 }
 
-// relieve sees to one lane.
-func (w *work) relieve(lane fabric.Lane, e *errand) {
+// relieve sees to one lane, and returns the services that must leave it and cannot. The rest of the round takes those for gone.
+func (w *work) relieve(lane fabric.Lane, e *errand) (doomed []*service) {
 	if !w.LinkState(lane.Link()).Carries() {
-		return
+		return nil
 	}
 	users, excess := w.lineUp(lane)
 	tried, unmoved := 0, 0
 	for ; tried < len(users) && excess > 0 && unmoved < room.MaxUnmoved; tried++ {
 		if e.searches <= 0 && unmoved < tried {
-			return
+			return nil
 		}
 		if w.moveOff(users[tried].service, lane, e) {
 			excess -= users[tried].part
@@ -144,7 +172,7 @@ func (w *work) relieve(lane fabric.Lane, e *errand) {
 		}
 	}
 	if unmoved < tried {
-		return
+		return nil
 	}
 	left := w.capacity(lane)
 	for i, u := range slices.Backward(users) {
@@ -154,18 +182,35 @@ func (w *work) relieve(lane fabric.Lane, e *errand) {
 		case age < atOnce: // Its time runs from now on, whatever becomes of its path.
 			w.out.add(w.policing(w.book(u.service), uint64(u.rate), true))
 		case age >= overbooking && (i < tried || e.searches > 0 && !w.moveOff(u.service, lane, e)):
-			w.stop(u.service)
+			doomed, w.moved[u.service] = append(doomed, u.service), nil
 		}
 	}
+	return doomed
 }
 
-// stop has a service wait for the first overbooked lane of its path.
-func (w *work) stop(s *service) {
-	own := w.holdingsAt(s, s.rate)
-	first := own[slices.IndexFunc(own, w.isOver)]
-	w.out.add(w.parking(w.book(s), 0, w.refusalAt(s, first.lane)))
-	w.visited.put(s, true)
-	w.moved[s] = nil
+// stop has some services wait for the first overbooked lanes of their paths. It spares, by rank, those that fit once the others have gone:
+// one that has to leave a lane may have made room on another.
+func (w *work) stop(doomed []*service) {
+	left := map[fabric.Lane]int64{}
+	for _, s := range doomed {
+		for _, c := range slices.DeleteFunc(w.holdingsAt(s, s.rate), func(c claim) bool { return !w.isOver(c) }) {
+			if _, known := left[c.lane]; !known {
+				_, excess := w.lineUp(c.lane)
+				left[c.lane] = -excess
+			}
+		}
+	}
+	for _, s := range w.ranked(doomed) {
+		own := slices.DeleteFunc(w.holdingsAt(s, s.rate), func(c claim) bool { return !w.isOver(c) })
+		w.visited.put(s, true)
+		if slices.ContainsFunc(own, func(c claim) bool { return sumAt(own, c.lane).paths > left[c.lane] }) {
+			w.out.add(w.parking(w.book(s), 0, w.refusalAt(s, own[0].lane)))
+			continue
+		}
+		for _, c := range own {
+			left[c.lane] -= c.rate
+		}
+	}
 }
 
 // moveOff takes the next steps that get a service off a lane, and reports whether another path has room.

@@ -139,7 +139,7 @@ func (p *pair) improves(i int, r route.Route) bool {
 	}
 	isShaky := func(id uint32) bool { return p.going[id] == shaky }
 	if was, is := slices.ContainsFunc(path.Links, isShaky), slices.ContainsFunc(r.Links, isShaky); was != is || r.Cost != path.Cost {
-		return was && !is || was == is && r.Cost < path.Cost
+		return was && !is || was == is && r.Cost < path.Cost && (s.service.onBackup || !p.waitsForRoom(1-i))
 	}
 	working := 0
 	for _, way := range s.current.Egress().Reserved {
@@ -149,4 +149,10 @@ func (p *pair) improves(i int, r route.Route) bool {
 	}
 	l, ok := p.reservation(i, r, route.Route{})
 	return ok && len(l.reserved)-len(l.legs) > working
+}
+
+// waitsForRoom reports whether a side has no path, and has met a full link. The other may have made way for it, and would be sent away again if it came back.
+func (p *pair) waitsForRoom(i int) bool {
+	s := p.sides[i]
+	return s != nil && !s.sound && p.demandFor(s.Terms) != nil && p.demandFor(s.Terms).Met
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -66,12 +67,17 @@ func (ed *Editor) Apply(e *evidence.Entry, time int64) error {
 	default:
 		old := ed.plan
 		err := ed.applyChange(e.Body)
-		ed.openStreams(old.NumSwitches())
-		ed.fenceStreams(old.NumSwitches())
-		ed.displace(old, time)
-		ed.keepPlannedRights(old)
+		ed.followPlan(old, time)
 		return err
 	}
+}
+
+// followPlan brings the streams and the services up to date with the changes since an earlier plan.
+func (ed *Editor) followPlan(old *plan.Plan, time int64) {
+	ed.openStreams(old.NumSwitches())
+	ed.fenceStreams(old.NumSwitches())
+	ed.displace(old, time)
+	ed.keepPlannedRights(old)
 }
 
 // Superseded lists the observations of the report just applied that were set
