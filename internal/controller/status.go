@@ -105,7 +105,7 @@ func (c *controller) serverStatus() *pb.ServerStatus {
 	s := c.status.Load()
 	out := &pb.ServerStatus{
 		Name: c.config.Name, Release: program.Release(), Phase: string(s.Phase), Why: s.Why, Term: s.Term, Leader: c.nameOf(s.Leader),
-		Votes: s.Votes, Pending: uint32(s.Pending), Deadline: durationpb.New(s.Deadline), Offences: c.tally.records(),
+		Votes: s.Votes, Pending: uint32(s.Pending), Deadline: durationpb.New(s.Deadline), Offences: c.tally.records(), Clock: time.Now().UnixMicro(),
 	}
 	if names := c.mismatched(); names != "" {
 		out.Why = fmt.Sprintf("it speaks protocol %d, and cannot work with %s; all controllers must be upgraded together", transport.PeerProtocol, names)

@@ -1,13 +1,13 @@
 # overbooking-forecast-wrong
 
-**Open.**
-
 **Found by** a model that reviewed the tests. The forecast's test allowed any 6 wrong trials of 128.
 
-**How it shows.** `simulate`, previews and drains name another service than the one that is then stopped for want of room, or none.
+**How it showed.** `simulate`, previews and drains named another service than the one that was then stopped for want of room, or none.
 
-**Cause.** `internal/cli/change` restates placement, and guesses links and rates from a status. It also knows nothing of a service's record of [its right](../a-right-to-room.md), so it ranks a renumbered service by its new number.
+**Cause.** `internal/cli/change` restated placement, and guessed links and rates from a status. It knew nothing of a service's record of [its right](../a-right-to-room.md).
 
-**What was tried.** Only the order of ranks and the bound on a pair's searches are shared so far. Four trials were wrong before the controllers changed, and two are now. The seeds' clusters differ, so that is no gain to claim.
+**Fix** (a model). The forecast reads the switches' rules, and plays the controllers' own rounds on them. See [foretelling-overbooking.md](../foretelling-overbooking.md).
 
-**Test.** `TestSimulationsAndPreviewsNameTheServicesThatTheControllersStopForWantOfRoom` is expected to fail for the seeds 41 and 125, and for no other.
+**Test.** `TestSimulationsAndPreviewsNameTheServicesThatTheControllersStopForWantOfRoom` allows no wrong trial. What is left is [large-shortage-depends-on-timing](large-shortage-depends-on-timing.md).
+
+**Cost.** Forecasts take far more CPU. That entry has the figures.

@@ -254,6 +254,8 @@ type ServerStatus struct {
 	ContestedSwitchNames []string `protobuf:"bytes,51,rep,name=contested_switch_names,json=contestedSwitchNames,proto3" json:"contested_switch_names,omitempty"`
 	// The release of the server's program.
 	Release string `protobuf:"bytes,27,opt,name=release,proto3" json:"release,omitempty"`
+	// A controller's time of day, in microseconds since 1970, or 0. Block time may be held behind it.
+	Clock int64 `protobuf:"varint,70,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The times from a report's arrival until it was final, since the start.
 	CommitLatency []*LatencyBucket `protobuf:"bytes,30,rep,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
 	// The latest version of the rules that its program knows. With 0, that is version 3 or earlier.
@@ -441,6 +443,13 @@ func (x *ServerStatus) GetRelease() string {
 		return x.Release
 	}
 	return ""
+}
+
+func (x *ServerStatus) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
 }
 
 func (x *ServerStatus) GetCommitLatency() []*LatencyBucket {
@@ -5433,7 +5442,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12.\n" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x0f\n" +
-	"\rStatusRequest\"\x95\a\n" +
+	"\rStatusRequest\"\xab\a\n" +
 	"\fServerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -5456,7 +5465,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x13silent_switch_names\x18\x1a \x03(\tR\x11silentSwitchNames\x12-\n" +
 	"\x12contested_switches\x182 \x01(\rR\x11contestedSwitches\x124\n" +
 	"\x16contested_switch_names\x183 \x03(\tR\x14contestedSwitchNames\x12\x18\n" +
-	"\arelease\x18\x1b \x01(\tR\arelease\x12>\n" +
+	"\arelease\x18\x1b \x01(\tR\arelease\x12\x14\n" +
+	"\x05clock\x18F \x01(\x03R\x05clock\x12>\n" +
 	"\x0ecommit_latency\x18\x1e \x03(\v2\x17.cairn.v1.LatencyBucketR\rcommitLatency\x12\x1f\n" +
 	"\vknown_rules\x18< \x01(\rR\n" +
 	"knownRules\x12!\n" +

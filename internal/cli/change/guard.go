@@ -103,10 +103,24 @@ func CheckPromise(p *Proposal, speed health.Speed) error {
 	return nil
 }
 
+// maxClockError is how far two clocks may differ, and both count as right.
+const maxClockError = time.Minute
+
+// Lag returns how far block time is held behind clocks that are right: the local one, and those of more than f controllers, which
+// clocks reads. That is so from when slow clocks are put right until the last drain has ended. A drain must then last that much longer,
+// since the lag also ends if the controllers restart.
+func Lag(blockTime, local time.Time, f int, clocks func() []time.Time) time.Duration {
+	lag := local.Sub(blockTime)
+	if lag <= maxClockError || len(slices.DeleteFunc(clocks(), func(t time.Time) bool { return local.Sub(t).Abs() > maxClockError })) <= f {
+		return 0
+	}
+	return lag.Round(time.Second)
+}
+
 // CheckClock objects if block time is far from the local time. A drain that was dated by a wrong block time
 // would last too long, or end too soon, once that was put right.
 func CheckClock(blockTime, local time.Time) error {
-	if local.Sub(blockTime).Abs() <= time.Minute {
+	if local.Sub(blockTime).Abs() <= maxClockError {
 		return nil
 	}
 	return objectTo("wrong", []string{"clocks"}, "the cluster's time is %s, and this machine's is %s. The drain would end by the cluster's, so put the wrong clocks right first",

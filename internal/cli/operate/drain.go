@@ -26,11 +26,15 @@ func (connect Connect) drain() *cobra.Command {
 	reason := cmd.Flags().String("reason", "", "a line of `TEXT` for those who wonder why")
 	leave := forcing(cmd, "drain even if services or other switches lose their routes, a longer drain is cut short, or the clocks disagree")
 	wait := cmd.Flags().Bool("wait", false, "wait until no service crosses it, for up to --timeout more, and fail if one still does")
-	draft := func(base *plan.Plan, now time.Time, at target) (*change.Proposal, error) {
-		if at.duct != "" {
-			return change.DrainDuct(base, now, at.duct, *length, *reason)
+	draft := func(base *plan.Plan, now time.Time, lag time.Duration, at target) (*change.Proposal, error) {
+		lasting := *length
+		if lasting >= time.Second && lasting <= plan.MaxDrain { // Any other is refused.
+			lasting = min(lasting+lag, plan.MaxDrain)
 		}
-		return change.Drain(base, now, at.Port, *length, *reason)
+		if at.duct != "" {
+			return change.DrainDuct(base, now, at.duct, lasting, *reason)
+		}
+		return change.Drain(base, now, at.Port, lasting, *reason)
 	}
 	connect.onCall(cmd, draft, leave, wait, func(ctx context.Context, cluster Cluster, p *change.Proposal) error {
 		return leave.overrule(gather(ctx, leave.force, func(ctx context.Context) error { return judgeDrain(ctx, cluster, p) }))
@@ -44,7 +48,7 @@ func (connect Connect) undrain() *cobra.Command {
 	leave := forcing(cmd, "end a link's drains for its ducts, or with --duct the links' own drains, if it has no others to end")
 	var drafted time.Time
 	var duct string
-	draft := func(base *plan.Plan, now time.Time, at target) (*change.Proposal, error) {
+	draft := func(base *plan.Plan, now time.Time, _ time.Duration, at target) (*change.Proposal, error) {
 		if drafted, duct = now, at.duct; duct != "" {
 			return change.UndrainDuct(base, now, at.duct)
 		}
@@ -71,7 +75,7 @@ func (notDrained) print(line printer) { line("It has no drain of its own to end.
 // vetter may object to an on-call change before it is sent.
 type vetter func(ctx context.Context, cluster Cluster, p *change.Proposal) error
 
-func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Time, target) (*change.Proposal, error), leave *consent, wait *bool, vet vetter) *cobra.Command {
+func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Time, time.Duration, target) (*change.Proposal, error), leave *consent, wait *bool, vet vetter) *cobra.Command {
 	keyPath, write, show := keyFlag(cmd, "the on-call private `KEY` file"), connect.writing(cmd), reporting(cmd)
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the effect on routes, and change nothing")
 	cmd.MarkFlagsOneRequired("key", "dry-run")
@@ -93,6 +97,7 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 		d, _ := change.Aim(base, target.Port) // The draft refuses a wrong one.
 		return cluster.Desk.Objections(cmd.Name(), fmt.Sprint(d.Switch), d.Port)
 	}
+	var lag time.Duration
 	preview := func(ctx context.Context, draft change.Drafter) error {
 		cluster, err := connect()
 		if err != nil {
@@ -104,6 +109,7 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 			return err
 		}
 		warnIfStale(cmd, asOf)
+		lag = lagOf(ctx, cluster, asOf)
 		p, err := draft(base, asOf.Time)
 		if err != nil {
 			return err
@@ -129,9 +135,12 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 			return err
 		}
 		return write(func(ctx context.Context, cluster *Connection) error {
-			base, _, err := change.Present(ctx, cluster)
+			base, present, err := change.Present(ctx, cluster)
 			if err != nil {
 				return err
+			}
+			if lag = lagOf(ctx, cluster, present); lag > 0 {
+				cmd.PrintErrf("The clocks were put forward by %v during a drain. The cluster's time follows once no drain is left, and until then a drain may end that much late.\n", lag)
 			}
 			return leave.during(refusal(cluster, base), func() error {
 				p, asOf, err := change.CommitOnCall(ctx, cluster, key, draft, func(ctx context.Context, p *change.Proposal) error { return vet(ctx, cluster, p) })
@@ -163,7 +172,7 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 		if *dryRun {
 			run = preview
 		}
-		err := run(cmd.Context(), func(base *plan.Plan, now time.Time) (*change.Proposal, error) { return draft(base, now, target) })
+		err := run(cmd.Context(), func(base *plan.Plan, now time.Time) (*change.Proposal, error) { return draft(base, now, lag, target) })
 		if errors.Is(err, change.ErrEmpty) {
 			return show(notDrained{[]change.Line{}})
 		}

@@ -131,7 +131,7 @@ func judgeDrain(ctx context.Context, cluster Cluster, p *change.Proposal) error 
 	if live.Cabling, err = cablingOf(ctx, cluster, p.Base, network, asOf, len(p.Next.Services()) > 0); err != nil {
 		return err
 	}
-	clock := change.CheckClock(asOf.Time, time.Now())
+	clock := change.CheckClock(asOf.Time.Add(lagOf(ctx, cluster, asOf)), time.Now())
 	rehearsed := rehearseInTime(ctx, cluster, &live)
 	return change.Together(clock, rehearsed, change.CheckDrain(&live, asOf.Time, func() (change.Crossers, error) {
 		if p.Base.Rules() < evidence.Rules4 { // No switch has reported a path yet.
@@ -139,6 +139,16 @@ func judgeDrain(ctx context.Context, cluster Cluster, p *change.Proposal) error 
 		}
 		return crossers(ctx, cluster, p)
 	}))
+}
+
+// lagOf returns change.Lag at a version.
+func lagOf(ctx context.Context, cluster Cluster, asOf client.AsOf) time.Duration {
+	return change.Lag(asOf.Time.Add(asOf.Age), time.Now(), cluster.Membership().F, func() (clocks []time.Time) {
+		for _, c := range cluster.Controllers(ctx) {
+			clocks = append(clocks, time.UnixMicro(c.Status.GetClock()))
+		}
+		return clocks
+	})
 }
 
 // rehearseInTime leaves a quarter of the time for the drain's other checks, so that the on-call hears of all that they find.

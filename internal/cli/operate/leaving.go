@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 )
 
 // linksAtOnce is how many drained links are asked about together.
@@ -37,7 +38,14 @@ func awaitLeaving(ctx context.Context, cluster Cluster, p *change.Proposal, time
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
-		found, err := crossers(ctx, cluster, p)
+		var found change.Crossers
+		unseen, err := unseenAt(ctx, cluster, p)
+		if len(unseen) > 0 {
+			return nil, fmt.Errorf("the drain holds, but it is not known whether the traffic has left: Cairn does not steer the packets of %s, "+
+				"which take no services. Such a switch has not been moved to Cairn's bridges, or its agent only reports", change.Some(unseen))
+		} else if err == nil {
+			found, err = crossers(ctx, cluster, p)
+		}
 		if err == nil {
 			if left = slices.Sorted(maps.Keys(found)); len(left) == 0 {
 				return nil, nil
@@ -51,6 +59,42 @@ func awaitLeaving(ctx context.Context, cluster Cluster, p *change.Proposal, time
 			return nil, fmt.Errorf("the drain holds, but it is not known whether the traffic has left: %w", err)
 		}
 	}
+}
+
+// unseenAt names the switches at the ends of drained links that forward by flows or routes of their own, of which no service's path tells.
+func unseenAt(ctx context.Context, cluster Cluster, p *change.Proposal) (names []string, _ error) {
+	drains, err := p.Drains()
+	if err != nil || p.Next.Rules() < evidence.Rules4 { // No switch has said yet, and crossers fails.
+		return nil, err
+	}
+	var ends []string
+	for _, d := range drains {
+		for _, id := range p.Next.LinksOf(d.Switch) {
+			if l := p.Next.Link(id); d.Covers(l) && !p.Next.Switch(l.A).Revoked && !p.Next.Switch(l.B).Revoked {
+				ends = append(ends, p.Next.Switch(l.A).Name, p.Next.Switch(l.B).Name)
+			}
+		}
+	}
+	slices.Sort(ends)
+	ends = slices.Compact(ends)
+	known := make([]client.Conditions, len(ends))
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(linksAtOnce)
+	for i, sw := range ends {
+		asking.Go(func() (err error) {
+			known[i], _, err = cluster.Conditions(ctx, sw)
+			return err
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return nil, err
+	}
+	for i, sw := range ends {
+		if !known[i].Forwards {
+			names = append(names, sw)
+		}
+	}
+	return names, nil
 }
 
 // crossers returns the services on a change's drains, all at one fresh version. It passes over one that ends at a drained switch and has no path.

@@ -66,3 +66,19 @@ func TestADrainWaitsUntilNoServiceCrossesIt(t *testing.T) {
 	s.cluster.via = func(string, string) ([]*client.ServiceStatus, error) { return pay, nil }
 	s.says("cairnctl drain e1 --force --wait --json"+onCallKey, `"clear": true`)
 }
+
+func (c *cluster) Conditions(ctx context.Context, sw string, _ ...client.ReadOption) (client.Conditions, client.AsOf, error) {
+	all, asOf, err := c.AllConditions(ctx)
+	return all[sw], asOf, err
+}
+
+func TestADrainIsNotCalledClearAtASwitchThatForwardsByItsOwnFlows(t *testing.T) {
+	s := ducted(t)
+	s.cluster.conditions = map[string]client.Conditions{"fw": {}}
+	output, err := s.run("cairnctl drain w2 2 --wait" + onCallKey)
+	if err == nil || !strings.Contains(err.Error(), "does not steer the packets of fw,") || strings.Contains(output, "The traffic has left") {
+		t.Errorf("it said %q, and then %v", output, err)
+	}
+	s.says("cairnctl undrain w2 2" + onCallKey)
+	s.says("cairnctl drain w2 3 --wait"+onCallKey, "The traffic has left")
+}

@@ -29,6 +29,7 @@ import (
 type Cluster interface {
 	change.Cluster
 	Network(context.Context, ...client.ReadOption) (client.Network, client.AsOf, error)
+	Conditions(_ context.Context, sw string, _ ...client.ReadOption) (client.Conditions, client.AsOf, error)
 	AllConditions(context.Context, ...client.ReadOption) (map[string]client.Conditions, client.AsOf, error)
 	Accusations(context.Context, ...client.ReadOption) ([]*client.Accusation, client.AsOf, error)
 	Controllers(context.Context) []client.Controller

@@ -57,6 +57,8 @@ type cluster struct {
 	via func(sw, port string) ([]*client.ServiceStatus, error)
 	// holds counts those that have not been released.
 	holds int
+	// clocks has the controllers' times of day.
+	clocks map[string]int64
 	// dead names the controllers that do not answer.
 	dead []string
 	// meanwhile runs once, just after the next read of the head.
@@ -123,7 +125,7 @@ func (c *cluster) Controllers(context.Context) (all []client.Controller) {
 	for _, m := range c.plan.Roster().Members {
 		all = append(all, client.Controller{Name: m.Name, Site: m.Site})
 		if !slices.Contains(c.dead, m.Name) {
-			all[len(all)-1].Status = &pb.ServerStatus{Phase: health.Voting}
+			all[len(all)-1].Status = &pb.ServerStatus{Phase: health.Voting, Clock: c.clocks[m.Name]}
 		}
 	}
 	return all

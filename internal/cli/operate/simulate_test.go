@@ -76,6 +76,6 @@ func TestSimulateADrainAndAPreviewGoByThePathsThatTheServicesHave(t *testing.T) 
 	s.says("cairnctl drain w2 3 --dry-run", "STOPPED, for want of room: b\n")
 	s.refuses("cairnctl drain w2 3"+onCallKey, "has room for b,")
 	s.says("cairnctl plan draft unwire --unwire fw,2", "STOPPED, for want of room: a\n")
-	s.says("cairnctl plan review unwire", "STOPPED, for want of room: a\n")
+	s.says("cairnctl plan check unwire", "STOPPED, for want of room: a\n")
 	s.says("cairnctl plan draft later --after unwire --capacity w2,3,50M", "NOT KNOWN with no connection")
 }

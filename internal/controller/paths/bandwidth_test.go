@@ -391,7 +391,7 @@ func newRatedTrial(tb testing.TB, seed uint64) *trial {
 }
 
 func TestPlacementIsTheSameOnEveryControllerAndSettlesWithinTheCapacities(t *testing.T) {
-	total, seeds := map[string]int{}, []uint64{101097, 700218} // In those a pair laid and retired a chain without end.
+	total, seeds := map[string]int{}, []uint64{101097, 700218, 910225} // In those a pair laid and retired a chain without end.
 	for i := range *numSeeds {
 		seeds = append(seeds, *firstSeed+i)
 	}

@@ -50,14 +50,15 @@ type Rehearsal struct {
 
 // paper is what sets a rehearsal's deriver apart.
 type paper struct {
-	// failed is the time of a failure, or 0.
-	failed int64
-	many   bool
+	// since is when its event came, and many says that the network is large. It is harmless while no service is short of room.
+	since          int64
+	many, harmless bool
 }
 
-// overlooks reports whether a review passes over a service. On paper it does if that can bear on no room, or in a large network if a failure has not moved it.
+// overlooks reports whether a review passes over a service. On paper it does if that can bear on no room. A review stops nobody, so
+// in a large network it also does unless somebody needs room, and the event has moved the service.
 func (p *paper) overlooks(s *service) bool {
-	return p != nil && (s.Bandwidth == 0 && !s.linked || p.many && !s.onBackup && s.rerouted < p.failed)
+	return p != nil && (s.Bandwidth == 0 && !s.linked || p.many && !s.onBackup && (p.harmless || s.rerouted < p.since))
 }
 
 // NewRehearsal takes a version under rules 4 or later, with at least the switches' ports and entries.
@@ -68,8 +69,7 @@ func NewRehearsal(v *view.View) *Rehearsal {
 // Rest has the controllers finish what they have to do, and starts from there. It returns that version, and the services that lack room in it.
 func (r *Rehearsal) Rest(ctx context.Context) (_ *view.View, lacking []plan.Service, err error) {
 	if r.deriver.at(r.start).restless() {
-		r.deriver.paper.failed = r.start.Time()
-		r.start, _, err = r.play(ctx, r.start, nil)
+		r.start, _, err = r.play(ctx, r.start, nil, func() bool { return len(r.deriver.index.lacking()) == 0 })
 	}
 	for _, s := range r.deriver.index.lacking() {
 		lacking = append(lacking, s.Service)
@@ -84,7 +84,6 @@ func (r *Rehearsal) Change(ctx context.Context, next *plan.Plan) (Shortage, erro
 	if _, _, err := r.Rest(ctx); err != nil {
 		return Shortage{}, err
 	}
-	r.deriver.paper.failed = 0
 	return r.outcome(ctx, r.outset(), sketch.Finish(), nil)
 }
 
@@ -124,8 +123,7 @@ func (r *Rehearsal) Fail(ctx context.Context, failures []Failure) ([]Shortage, e
 }
 
 func (r *Rehearsal) fail(ctx context.Context, was outset, f Failure) (Shortage, error) {
-	r.deriver.paper.failed = r.start.Time() + 1
-	sketch := r.start.Sketch(r.deriver.paper.failed)
+	sketch := r.start.Sketch(r.start.Time() + 1)
 	for _, id := range f.Links {
 		l := r.start.Plan().Link(id)
 		for _, sw := range [...]ident.Switch{l.A, l.B} {
@@ -173,10 +171,21 @@ func (r *Rehearsal) outset() outset {
 }
 
 // outcome plays a version to its end, and compares that with an outset.
-func (r *Rehearsal) outcome(ctx context.Context, was outset, v *view.View, dead []ident.Switch) (short Shortage, err error) {
-	if _, short.Overbooked, err = r.play(ctx, v, dead); err != nil {
+func (r *Rehearsal) outcome(ctx context.Context, was outset, v *view.View, dead []ident.Switch) (Shortage, error) {
+	_, overbooked, err := r.play(ctx, v, dead, func() bool {
+		short := r.shortage(was)
+		return len(short.Stopped)+len(short.Waiting) == 0
+	})
+	if err != nil {
 		return Shortage{}, err
 	}
+	short := r.shortage(was)
+	short.Overbooked = overbooked
+	return short, nil
+}
+
+// shortage returns those that lack room at the index's version, and did not at an outset.
+func (r *Rehearsal) shortage(was outset) (short Shortage) {
 	for _, s := range r.deriver.index.lacking() {
 		switch name := (serviceName{s.Owner, s.Name}); {
 		case was.lacked[name] == s.state:
@@ -193,7 +202,7 @@ func (r *Rehearsal) outcome(ctx context.Context, was outset, v *view.View, dead 
 			short.Stopped = append(short.Stopped, s.Service)
 		}
 	}
-	return short, nil
+	return short
 }
 
 // brokenHalves returns the halves of pairs with a bandwidth that do not deliver. One that finds no path beside the other is refused at no link.
@@ -218,21 +227,24 @@ func (x *index) restless() bool {
 }
 
 // play decides rounds until all is done, and leaves the index there. It returns that version, and the links that were overbooked when services were stopped.
-func (r *Rehearsal) play(ctx context.Context, v *view.View, dead []ident.Switch) (_ *view.View, overbooked []uint32, _ error) {
+// It ends early if all that matter are served, and nothing is left but to make paths cheaper.
+func (r *Rehearsal) play(ctx context.Context, v *view.View, dead []ident.Switch, served func() bool) (_ *view.View, overbooked []uint32, _ error) {
 	tick, x := Tick.Microseconds(), r.deriver.at(v)
 	pass := int64(shortPeriod) * tick
 	if x.services.len() > many {
 		pass = int64(longPeriod) * tick
 	}
 	var decided map[ident.Switch]*pb.RuleChange
-	for began, stirred := v.Time(), v.Time(); ctx.Err() == nil; {
+	p := r.deriver.paper
+	p.since = v.Time()
+	for stirred := p.since; ctx.Err() == nil; {
 		step, quiet := int64(idleTicks)*tick, v.Time()-stirred
-		switch {
-		case v.Time()-began > longestRehearsal:
+		switch p.harmless = len(x.over) == 0 && served(); {
+		case v.Time()-p.since > longestRehearsal:
 			return nil, nil, errors.New("on paper, the controllers are still moving services after 10 minutes")
-		case len(decided) > 0 || v.Time() == began:
+		case len(decided) > 0 || v.Time() == p.since:
 			step = busyTicks * tick
-		case quiet > overbooking+atOnce || quiet > max(pass, x.ridingLeft()) && len(x.over) == 0:
+		case quiet > overbooking+atOnce || quiet > max(pass, x.ridingLeft()) && len(x.over) == 0 || p.harmless && len(x.riders) == 0:
 			slices.Sort(overbooked)
 			return v, slices.Compact(overbooked), nil
 		case quiet > pass:

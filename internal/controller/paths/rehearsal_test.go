@@ -2,12 +2,14 @@ package paths_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"runtime/metrics"
 	"runtime/pprof"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -196,6 +198,8 @@ func TestALargeShortageStopsThoseThatWereNamedAtAnyPace(t *testing.T) {
 	known.Bug(t, "large-shortage-depends-on-timing", "trials that stopped others than were named", differing, 1)
 }
 
+var failing = flag.String("paths.each", "link,duct,switch", "the kinds of failure that BenchmarkForecast tries")
+
 // BenchmarkForecast lays a preset's services, a tenth of whose links are full, and times the rehearsals of a drain and of every failure.
 // Run it with -benchtime 1x -v, and -paths.preset meridian -paths.services 100000.
 func BenchmarkForecast(b *testing.B) {
@@ -236,6 +240,9 @@ func BenchmarkForecast(b *testing.B) {
 			})
 		}
 		for _, kind := range change.FailureKinds {
+			if !strings.Contains(*failing, string(kind)) {
+				continue
+			}
 			timed("simulate --each "+string(kind), func() (n int) {
 				for _, f := range must(change.Simulate(b.Context(), s.plan, cabling, v, now, []change.FailureKind{kind})).Failures {
 					n += len(f.NoRoom)
@@ -244,4 +251,21 @@ func BenchmarkForecast(b *testing.B) {
 			})
 		}
 	}
+}
+
+// Both overbook a-m, where the later must give way. But the earlier has to stop anyway, for want of room on m-z.
+func TestNoServiceIsStoppedThatFitsOnceAnotherHasLeftADifferentLink(t *testing.T) {
+	s := newShop(t, "a-z a-m m-z m-n n-z")
+	s.setCapacity("a", "z", 200)
+	for _, put := range [][3]string{{"early", "a", "m:n"}, {"late", "a", "m:z"}, {"stays", "m", "m:n"}} {
+		spec := s.spec(put[0], "10.0.0.0/8 60M", put[1])
+		spec.Constraints = &pb.ServiceConstraints{AvoidLinks: []string{put[2]}}
+		s.commit(time.Millisecond, s.app.Sign(&pb.Operation{Put: spec}))
+	}
+	s.settle()
+	s.report(time.Minute, 1)
+	s.cut[s.link("a", "z")] = true
+	s.settle()
+	s.report(30*time.Second, 1)
+	s.loseNone("early")
 }

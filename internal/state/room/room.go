@@ -1,6 +1,4 @@
 // Package room finds a service a route whose links have room for its bandwidth.
-//
-// The controllers place services by it, and previews and simulations foretell by it what they will do. Each keeps its own account of the loads.
 package room
 
 import (
