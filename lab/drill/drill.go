@@ -102,7 +102,7 @@ func (d Drill) conduct(r *rig, w *workload.Workload, stopNarrating func(), playe
 		note(r.upgradeSwitches())
 		r.crew.awaitRules(r.ctx, calm{quiet: servicesPatience}, r.services) // The first may be yet to come.
 	}
-	r.crew.awaitCalm(r.ctx, cmp.Or(d.calm, afterStorm))
+	r.crew.awaitCalm(r.ctx, cmp.Or(d.calm, calmAfter(r.folder)))
 	stopNarrating()
 	if d.settled != nil {
 		d.settled(r.ctx, r)

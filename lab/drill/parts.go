@@ -176,7 +176,7 @@ func (p *part) switches(ctx context.Context, places []string) error {
 		}{{history.Stage_STAGE_LOADED, "loaded"}, {history.Stage_STAGE_SETTLED, "settled"}} {
 			if clock.Poll(ctx, 50*time.Millisecond, func() bool { return c.total().Stage >= stage.Stage }) {
 				if stage.Stage == history.Stage_STAGE_SETTLED {
-					c.awaitCalm(ctx, afterStorm)
+					c.awaitCalm(ctx, calmAfter(p.folder))
 				} else if p.folder.Services > 0 {
 					p.say("certified" + p.start.since())
 					c.awaitRules(ctx, calm{quiet: servicesPatience}, p.folder.Services)

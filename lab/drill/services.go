@@ -6,6 +6,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/drill/fleet"
+	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
 )
 
 const (
@@ -25,6 +26,17 @@ type calm struct {
 
 // afterStorm outlasts an unsteady link's first hold, and lets the judge see what the last removals do.
 var afterStorm = calm{15 * time.Second, true}
+
+// afterSoldStorm outlasts an overbooking, in which no rule need change. The judge can then tell whether it was ended.
+var afterSoldStorm = calm{40 * time.Second, true}
+
+// calmAfter returns the calm that ends a drill.
+func calmAfter(f *runfolder.Folder) calm {
+	if f.Sold {
+		return afterSoldStorm
+	}
+	return afterStorm
+}
 
 func (c calm) changes(p fleet.Progress) int64 {
 	if c.tidy {

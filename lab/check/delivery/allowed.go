@@ -1,10 +1,18 @@
 package delivery
 
-import "container/heap"
+import (
+	"container/heap"
+	"math"
+
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+)
 
 // hasAllowedRoute is hasRoute, under a service's constraints and bandwidth. One of a diverse pair must also keep clear of its partner's packets,
 // so this misses a route that there would be if the partner moved.
-func (r *replay) hasAllowedRoute(s *service) bool {
+func (r *replay) hasAllowedRoute(s *service) bool { return r.allows(s, math.MaxUint64, 1) }
+
+// allows is hasAllowedRoute for routes that cost less than a bound, and have room for the service so many times.
+func (r *replay) allows(s *service, bound uint64, times netfile.Rate) bool {
 	other := r.partner(s)
 	if other != nil && !other.works {
 		other = nil
@@ -22,7 +30,7 @@ func (r *replay) hasAllowedRoute(s *service) bool {
 	switches, done := len(r.network.Switches), map[int]bool{}
 	for q := (queue{{place: s.from}}); len(q) > 0; {
 		v := q[0]
-		if heap.Pop(&q); done[v.place] || s.maxCost > 0 && v.cost > s.maxCost {
+		if heap.Pop(&q); done[v.place] || v.cost >= bound || s.maxCost > 0 && v.cost > s.maxCost {
 			continue
 		}
 		done[v.place] = true
@@ -33,7 +41,7 @@ func (r *replay) hasAllowedRoute(s *service) bool {
 			heap.Push(&q, visit{v.place + switches, v.cost})
 		}
 		for _, link := range r.truth.LinksOf(sw) {
-			if peer := r.across(sw, link); r.usable[link] && r.hasRoom(s, sw, link) && allowed(trail{[]int{peer}, []int{link}}) {
+			if peer := r.across(sw, link); r.usable[link] && r.hasRoom(s, sw, link, times) && allowed(trail{[]int{peer}, []int{link}}) {
 				heap.Push(&q, visit{passed*switches + peer, v.cost + uint64(r.truth.Cost(link))})
 			}
 		}

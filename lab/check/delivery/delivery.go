@@ -28,7 +28,7 @@ type Report struct {
 	At     time.Duration
 	Switch int
 	Boot   bool
-	// Observations is called at most once, on any goroutine. All reports' together would not fit in memory.
+	// Observations is called at most twice, on any goroutine. All reports' together would not fit in memory.
 	Observations func() []*pb.Observation
 }
 
@@ -55,6 +55,8 @@ type Record struct {
 	// out, since the change led into a failure that was less than newsTakes old.
 	Unprovoked []string
 	Overtaken  int
+	// Needless has those of the unprovoked that lack a rule, where no boot, partner or stolen key explains that.
+	Needless []string
 	// Healed counts, among the unprovoked, the halves of pairs that had been out less than newsTakes before, and may have been told to make room then.
 	Healed int
 	// NoRoom counts those among them that were stopped for lack of room, which is how overbooking ends when no other path has any.
@@ -62,6 +64,8 @@ type Record struct {
 	// Changes counts the rules set or removed, and StormChanges those up to the last event.
 	Changes, StormChanges int
 	End
+	// Recovery is nil unless the workload repairs its storm, and goes on.
+	Recovery *Recovery
 	// Paths has a row for each service that is there at the end, in the order in which they came.
 	Paths []Path
 	// Followed has, for each of those, when something last changed that its packets depend on.
@@ -139,6 +143,8 @@ type replay struct {
 	endings []ending
 	// stopped counts the times that a working path has ceased to work.
 	stopped int
+	// broke has the time of each of Unprovoked.
+	broke []time.Duration
 	// powerCut marks the switches that have lost power since their agents last booted.
 	powerCut []bool
 	policies map[[2]string]netfile.Role
@@ -156,8 +162,8 @@ type claim struct {
 	key string
 }
 
-// Measure plays the reports in order of time, with the workload's events and any writes, which must be in order.
-func Measure(w *workload.Workload, reports []Report, writes ...Written) Record {
+// play returns the replay of a whole record.
+func play(w *workload.Workload, reports []Report, writes []Written) *replay {
 	n := w.Network
 	r := &replay{
 		fibres: newFibres(n, workload.Stolen(w.Faults)), stations: make([]station, len(n.Switches)),
@@ -198,7 +204,7 @@ func Measure(w *workload.Workload, reports []Report, writes ...Written) Record {
 	r.services = slices.DeleteFunc(r.services, func(s *service) bool { return s.removed })
 	r.judgeEnd(calm)
 	r.Slowest = r.slowest()
-	return r.Record
+	return r
 }
 
 func (r *replay) addServices() {
@@ -329,13 +335,17 @@ func (r *replay) begin(s *service, l loss) {
 	case l.failed+newsTakes > r.now:
 		r.Overtaken++
 	default:
-		if s.outage.unprovoked = true; s.DiverseFrom != "" && s.healed > 0 && s.healed+newsTakes > r.now {
+		healed := s.DiverseFrom != "" && s.healed > 0 && s.healed+newsTakes > r.now
+		if s.outage.unprovoked = true; healed {
 			r.Healed++
 		}
 		if l.why == lacksRoom {
 			r.NoRoom++
 		}
 		r.Unprovoked = append(r.Unprovoked, fmt.Sprintf("%s at %.3f s: %s", s.Name, r.now.Seconds(), r.explain(l)))
+		if r.broke = append(r.broke, r.now); l.failed == never && l.why == noRule && !healed && r.stolen == "" {
+			r.Needless = append(r.Needless, r.Unprovoked[len(r.Unprovoked)-1])
+		}
 	}
 }
 

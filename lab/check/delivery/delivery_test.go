@@ -124,6 +124,7 @@ func TestOutagesAreTimedByCause(t *testing.T) {
 	want := record{
 		Waits: waits{7 * sec, 2 * sec, 4 * sec, sec, 3 * sec}, Mended: waits{7 * sec}, Repaired: waits{2 * sec}, Restarted: waits{5 * sec},
 		Unprovoked: []string{"web at 40.000 s: s0 has no rule that forwards it", "web at 46.000 s: s0 sends it to a dark link with no backup path"},
+		Needless:   []string{"web at 40.000 s: s0 has no rule that forwards it"},
 		Changes:    7, StormChanges: 2, End: end{Unprotected: 1}, Paths: path("s0 s1 s2 s3"), Followed: waits{49 * sec},
 	}
 	if !reflect.DeepEqual(got, want) {

@@ -21,7 +21,7 @@ type loss struct {
 	failed time.Duration
 }
 
-const notForwarding, lacksRoom = "does not forward", "stops it for lack of room"
+const notForwarding, lacksRoom, noRule = "does not forward", "stops it for lack of room", "has no rule that forwards it"
 
 func (r *replay) explain(l loss) string {
 	return fmt.Sprintf("%s %s", r.network.Switches[l.sw].Name, l.why)
@@ -108,7 +108,7 @@ func (r *replay) isTakenByWider(s *service) bool {
 func (r *replay) takeRule(s *service, j *journey, e *entry, first bool) bool {
 	switch st := &r.stations[j.at()]; {
 	case e.action == nil:
-		return j.lose("has no rule that forwards it", e.wiped)
+		return j.lose(noRule, e.wiped)
 	case !st.forwards:
 		return j.lose(notForwarding, st.stopped)
 	case first && st.isBlocked(s.in.port), e.exit != nil && st.isBlocked(e.exit.port):

@@ -56,18 +56,21 @@ func (r *replay) judgeRoom(calm time.Duration) {
 	}
 }
 
-// hasRoom reports whether a service that is out would fit on a link from a switch.
-func (r *replay) hasRoom(s *service, from, link int) bool {
+// hasRoom reports whether a link from a switch would take a service so many times, in place of what that has there.
+func (r *replay) hasRoom(s *service, from, link int, times netfile.Rate) bool {
 	capacity := r.network.Links[link].Capacity
 	fits := func(from int) bool {
 		held := r.bookings[lane{link, from}].held
 		if slices.ContainsFunc(s.path, func(t turn) bool { return t.from == from && slices.Contains(t.members, link) }) {
 			held -= min(held, s.Bandwidth)
 		}
-		return held+s.Bandwidth <= capacity
+		return held+times*s.Bandwidth <= capacity
 	}
 	return capacity == 0 || s.Bandwidth == 0 || fits(from) && (!s.Line || fits(r.across(from, link)))
 }
 
-// mayDetour reports whether full links may keep a service off its cheapest route.
-func (r *replay) mayDetour(s *service) bool { return s.Bandwidth != 0 && len(r.bookings) > 0 }
+// fitsCheaper reports whether there is room on a route that costs less than a working service's path, given that there is such a route.
+// Each of its legs may take the same link.
+func (r *replay) fitsCheaper(s *service, cost uint64) bool {
+	return s.Bandwidth == 0 || len(r.bookings) == 0 || r.allows(s, cost, netfile.Rate(1+s.via.Len()))
+}

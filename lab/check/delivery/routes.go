@@ -24,7 +24,7 @@ func (r *replay) countOffRoute() int {
 		wg.Go(func() {
 			search := search{fibres: r.fibres, atlas: atlas}
 			for _, s := range share {
-				if cost, lit := r.costOf(s.path); s.works && r.hasRoute(s) && (!lit || !r.mayDetour(s) && search.beats(s.terms, cost, nil) && !search.follows(s, cost, byEnds) || s.isParted()) {
+				if cost, lit := r.costOf(s.path); s.works && r.hasRoute(s) && (!lit || search.beats(s.terms, cost, nil) && !search.follows(s, cost, byEnds) && r.fitsCheaper(s, cost) || s.isParted()) {
 					off.Add(1)
 				}
 			}

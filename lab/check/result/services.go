@@ -47,6 +47,20 @@ type Services struct {
 	Overbooked  int      `json:"overbooked"`
 	Protected   int      `json:"protected"`
 	Unprotected int      `json:"unprotected"`
+
+	Recovery *Recovery `json:"recovery,omitempty"`
+}
+
+// Recovery says how they stood when they had to have recovered from a storm.
+type Recovery struct {
+	RepairedS   float64 `json:"repaired_s"`
+	DueS        float64 `json:"due_s"`
+	Out         int     `json:"out"`
+	LeftOut     int     `json:"left_out"`
+	OffRoute    int     `json:"off_route"`
+	Overbooked  int     `json:"overbooked"`
+	Unprotected int     `json:"unprotected"`
+	Stopped     int     `json:"stopped_later"`
 }
 
 func (s *Services) headline() string {
@@ -107,6 +121,9 @@ func (r *Result) measureServices(m *delivery.Record, w *workload.Workload) {
 		r.Writes.ToCarrying = spread(m.Laid)
 	}
 	r.Violations, r.ending.paths, r.ending.followed = append(r.Violations, m.Violations...), m.Paths, m.Followed
+	if len(m.Needless) > 0 {
+		r.Violations = append(r.Violations, fmt.Sprintf("changes of rules broke %d working paths where nothing had failed, such as %s", len(m.Needless), m.Needless[0]))
+	}
 	r.Services = &Services{
 		Planned:  len(w.Network.Services),
 		Restored: spread(append(make([]time.Duration, m.FailedOver), m.Waits...)), FailedOver: m.FailedOver, Rerouted: spread(m.Waits), Outages: len(m.Waits), Relapses: m.Relapses, Slowest: m.Slowest,
@@ -115,6 +132,9 @@ func (r *Result) measureServices(m *delivery.Record, w *workload.Workload) {
 		Unprovoked: len(m.Unprovoked), FirstUnprovoked: m.Unprovoked[:min(len(m.Unprovoked), 10)], Healed: m.Healed, NoRoom: m.NoRoom, Overtaken: m.Overtaken,
 		RuleChanges: m.Changes, ChangesPerUpdate: float64(m.StormChanges) / float64(max(1, r.Updates.Offered)),
 		OutAtEnd: m.Out, LeftOut: m.LeftOut, OffRoute: m.OffRoute, Overbooked: m.Overbooked, Protected: m.Protected, Unprotected: m.Unprotected,
+	}
+	if then := m.Recovery; then != nil {
+		r.Services.Recovery = &Recovery{seconds(then.Repaired), seconds(then.Due), then.Out, then.LeftOut, then.OffRoute, then.Overbooked, then.Unprotected, then.Stopped}
 	}
 	if m.Settled != nil {
 		r.Services.SettledS = new(seconds(*m.Settled))

@@ -33,6 +33,8 @@ type Folder struct {
 	Format     int
 	RoundTrips wan.RoundTrips
 	Services   int
+	// Sold says that services have bandwidths, and links capacities.
+	Sold bool
 	// Large says that the switches' processes must be sparing with memory.
 	Large bool
 	// Cores is as in Options.

@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
@@ -98,6 +99,8 @@ func (d Dir) Prepare(w *workload.Workload, o Options) (*Folder, error) {
 	}
 	f := &Folder{Dir: d, Format: format, Cores: o.Cores, RoundTrips: o.RoundTrips, Large: len(w.Network.Switches) > switchesPerProcess, Faults: w.Faults, Span: w.Span()}
 	f.Services = w.Network.Directions()
+	f.Sold = slices.ContainsFunc(w.Network.Links, func(l netfile.Link) bool { return l.Capacity != 0 }) &&
+		slices.ContainsFunc(w.Network.Services, func(s netfile.Service) bool { return s.Bandwidth != 0 })
 	members, err := f.layOut(w, o)
 	if err != nil {
 		return nil, err

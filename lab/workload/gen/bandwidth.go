@@ -18,9 +18,9 @@ const (
 	fullEvery = 10
 )
 
-// sell gives each service a bandwidth from 1M to 1G, each power of two as likely as the next, and each link a capacity.
-// With every service on its cheapest route, a tenth of the links in use are exactly full in their busier direction.
-func sell(n *netfile.Network, rng *rand.Rand) error {
+// sell gives each service a bandwidth from 1M to 1G, each power of two as likely as the next. It returns each link's load
+// in its busier direction, with every service on its cheapest route.
+func sell(n *netfile.Network, rng *rand.Rand) ([]netfile.Rate, error) {
 	index := n.Index()
 	// Routes break ties by the numbers of links, which a plan gives in the order of their lower ends.
 	lower := func(link int) netfile.Port {
@@ -37,7 +37,7 @@ func sell(n *netfile.Network, rng *rand.Rand) error {
 	})
 	router, err := routerOf(n, index, order)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	loads := make([][2]netfile.Rate, len(n.Links))
 	for i := range n.Services {
@@ -53,13 +53,21 @@ func sell(n *netfile.Network, rng *rand.Rand) error {
 			}
 		}
 	}
+	busier := make([]netfile.Rate, len(loads))
 	for link, both := range loads {
-		load := max(both[0], both[1])
-		if n.Links[link].Capacity = min(max(leastCapacity, headroom*load), netfile.MaxRate); load > 0 && rng.IntN(fullEvery) == 0 {
-			n.Links[link].Capacity = min(load, netfile.MaxRate)
+		busier[link] = max(both[0], both[1])
+	}
+	return busier, nil
+}
+
+// fillTenth gives each link a capacity, so that a tenth of those in use are exactly full.
+func (t *topology) fillTenth(loads []netfile.Rate, rng *rand.Rand) {
+	for link, load := range loads {
+		l := &t.net.Links[link]
+		if l.Capacity = min(max(leastCapacity, headroom*load), netfile.MaxRate); load > 0 && rng.IntN(fullEvery) == 0 {
+			l.Capacity = min(load, netfile.MaxRate)
 		}
 	}
-	return nil
 }
 
 func routerOf(n *netfile.Network, index map[string]int, order []int) (*route.Router, error) {

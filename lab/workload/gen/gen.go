@@ -36,10 +36,16 @@ func Generate(preset string, seed uint64, overrides Overrides) (*workload.Worklo
 	p.Switches, p.Links = len(t.net.Switches), len(t.net.Links)
 	t.net.Policies = t.policies(random(policyStream))
 	t.net.Services = append(t.services(p.Services, random(serviceStream)), t.lines(p.Lines, random(lineStream))...)
-	if overrides.Bandwidth {
-		if err := sell(t.net, random(bandwidthStream)); err != nil {
+	if overrides.Bandwidth || p.thaws {
+		rng, size := random(bandwidthStream), t.fillTenth
+		loads, err := sell(t.net, rng)
+		if err != nil {
 			return nil, err
 		}
+		if p.thaws {
+			size = t.fillTrunks
+		}
+		size(loads, rng)
 	}
 	tables := fillFlowTables(p, t, random(flowStream))
 	w := &workload.Workload{Network: t.net, Queries: t.queries(p.Queries, random(queryStream)), Flows: tables.list()}

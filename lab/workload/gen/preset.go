@@ -43,6 +43,8 @@ type Preset struct {
 	burstWidth time.Duration
 	// rings gives the load of a transport network: fewer updates of links, and many busy switches.
 	rings bool
+	// thaws sells the trunks, and follows the storm with a repair and a normal day.
+	thaws bool
 	// disasters are by the time of the burst that each replaces.
 	disasters map[time.Duration]disaster
 }
@@ -70,6 +72,7 @@ var Presets = append([]Preset{
 		burst: 40_000, burstWidth: 50 * time.Millisecond},
 	national,
 	nationalGrid(),
+	thaw(),
 }, Shapes...)
 
 // Lookup returns the preset of that name.

@@ -55,7 +55,10 @@ func playStorm(p Preset, t *topology, tables *flowTables, rng *rand.Rand) []work
 			s.cutAtOnce(s.aroundATown(), p.burstUpdates(), start, p.width())
 		}
 	}
-	s.runUntil(p.duration())
+	if s.runUntil(p.duration()); p.thaws {
+		s.repairAll()
+		s.normalDay()
+	}
 	for i := range s.events {
 		s.events[i].At += time.Duration(len(prelude)) * preludeGap
 	}
