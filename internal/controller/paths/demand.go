@@ -3,6 +3,7 @@ package paths
 import (
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
@@ -220,7 +221,7 @@ func (b *book) overbooks() bool {
 // police gives an ingress rule a rate. One that has less than its bandwidth goes on saying why.
 func (b *book) police(r *segment.Rule, rate uint64, overbooks bool) {
 	switch r.Rate, r.Refused = rate, (segment.Refusal{}); {
-	case overbooks:
+	case overbooks && b.Plan.Rules() >= evidence.Rules5: // The last release's controllers would undo that, for ever.
 		r.Refused.Rate = rate
 	case b.current != nil && !b.ingress.Overbooks() && b.ingress.Refused.Rate == uint64(b.service.Bandwidth) && rate < b.ingress.Refused.Rate:
 		r.Refused = b.ingress.Refused

@@ -400,3 +400,15 @@ func TestFinalizingKeepsWhatWasGrantedAndRepairsGoOnBefore(t *testing.T) {
 	s.settle()
 	s.stands(settled)
 }
+
+func TestUntilTheUpgradeIsFinalNoRuleSaysThatItOverbooksAndThatIsUndone(t *testing.T) {
+	s := shopUnder(t, "a-z a-m m-z", bootstrap.Options{Seed: 1, Rules: evidence.Rules4})
+	s.put("hit", "10.0.0.0/8 60M", "a")
+	s.put("stays", "10.0.0.0/8 60M", "m")
+	s.overbook()
+	if r := s.device("a").table.Rules[0]; r.Overbooks() {
+		t.Errorf("the last release would rewrite %+v", r)
+	}
+	s.settle()
+	s.stands("hit: no_capacity at m:z, stays: m z 60M")
+}
