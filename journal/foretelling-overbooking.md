@@ -2,7 +2,9 @@
 
 `simulate`, previews and a drain's guard took no notice of capacity. A tester (a model) drained a duct onto a link of 500M with 950M sold: the command succeeded, and services stopped 30 s later.
 
-## What is foretold
+The first design restated placement. It is described first, and [was replaced](#the-controllers-own-rounds). Its code is in 17bc9f12.
+
+## What was foretold
 
 The end of what the controllers do: each broken service, earliest first, takes a path with room. One that finds none overbooks its cheapest route. Up to eight of that link's users try to make way, and otherwise it stops.
 `no_room` names those, and `overbooked` their links. `lost` kept its meaning. A service that is lost keeps its room, as it does in the view.
@@ -65,3 +67,35 @@ The tester confirmed both: with 25 s of quiet first, three drains and a lowered 
 
 **Tests.** `TestSimulationsAndPreviewsNameTheServicesThatTheControllersStopForWantOfRoom` allows one trial in twenty to differ. `TestRepairsOnPaperAreLawfulAndKeepWithinTheCapacities` checks the detours and cuts against a plain search.
 It caught a stopped half of a pair being put back on its partner's path.
+
+## The controllers' own rounds
+
+The copy was 780 lines, and testers (models) showed three more ways in which it named the wrong service. Each came from a fact that it did not have.
+
+| Option | Why, or why not |
+|---|---|
+| Put exact links, rates and rights in the status, and keep the copy | It would still be a second controller, and would be wrong again at the next change of the first. Not built. |
+| Ask the controllers | A reader could make them compute for minutes, and f+1 of the new release would have to agree. Not built. |
+| Put the tables in a change's file, so that each signer rehearses it | Tens of MB more, for no more trust: no signature covers them. Not built. |
+| **Read the tables, and run the deriver on them in `cairnctl`** | Chosen. The file keeps the result, and `apply` works it out again. |
+
+`view.Sketch` makes unsigned versions, and `paths.Rehearsal` decides their rounds until nothing is left to do. It lays no backups, and skips idle time.
+
+### The controllers had no one answer
+
+With the same code on the same facts, trials were still wrong. The test plays the real side at an uneven pace, and who found room depended on when the rounds fell.
+These are the seeds 1 to 512, of which a quarter have 120 services on about ten switches. The rows add up, but for the last.
+
+| Change | Wrong trials |
+|---|--:|
+| None (seeds 1 to 256 only) | 8 of 256 |
+| A round's repairs go by rank | 15 |
+| Services with a bandwidth leave their backups together, and not each in its review | 19, in a run that was cut short |
+| Links are relieved in a fixed order, a victim is spared that fits once the others have gone, and paper's first round comes at once | 6 |
+| The forecast names a half of a pair that is left no path, though no rule says that it lacks room | 4, by the traces of two of those six |
+| All of that, but without the leaving together | 14 |
+
+**Wrong guess:** that the order of repairs was the cause. By itself it gained nothing. The four that are left all have 120 services: see [large-shortage-depends-on-timing](bugs/large-shortage-depends-on-timing.md).
+So the test plays its trials of 12 services at an uneven pace, and those of 120 at the rehearsal's. It allows none to be wrong, but either half of a pair may be the one that stops. Of 512 such trials 2 large ones still differed, which I did not trace.
+
+The comparison also found [two](bugs/stopped-though-room-was-freed.md) [faults](bugs/pair-makes-way-for-ever.md) of the controllers' own.
