@@ -25,7 +25,7 @@ func (s Sketch) Finish() *View { return s.ed.Finish(s.version, s.time) }
 func (s Sketch) Replan(next *plan.Plan) {
 	old := s.ed.plan
 	s.ed.replan(next)
-	s.ed.keepSegments(old, nil)
+	s.ed.keepNumbers(old)
 	s.ed.followPlan(old, s.time)
 }
 
