@@ -3,6 +3,7 @@ package paths
 import (
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
@@ -97,11 +98,11 @@ func (w *work) admit(in intake) {
 		}
 	}
 	woken, first, group, sample := w.retries(&in, len(asking) > 0 || w.sheds())
-	if !w.Resumed && (w.ticks() > 0 || len(asking) > 0) { // A review, which follows, could take their room too.
+	if !w.Resumed && (w.ticks() > 0 || len(asking)+len(woken) > 0) { // A review, which follows, could take their room too.
 		w.reclaim()
 		w.shed()
 	}
-	if in.behind || len(asking)+len(woken)+len(first)+len(in.slow) == 0 {
+	if w.keepVacated(); in.behind || len(asking)+len(woken)+len(first)+len(in.slow) == 0 {
 		return
 	}
 	w.countRemnants()
@@ -127,6 +128,27 @@ func (w *work) admit(in intake) {
 	add(w.fairly(in.slow), errand{searches: searchWork, brief: true})
 	for _, steps := range w.visits(all, func(s *service) *errand { return errands[s] }) {
 		w.out.add(steps)
+	}
+}
+
+// keepVacated keeps their former room for the services that a boot has just put on overbooked links, as a switch's links come up one by one.
+// It must follow all that could move them back.
+func (w *work) keepVacated() {
+	for sw := 0; len(w.over) > 0 && sw < len(w.stations); sw++ {
+		if !w.justBooted(ident.Switch(sw)) {
+			continue
+		}
+		for _, s := range w.stations[sw].claims {
+			if _, moves := w.moved[s]; moves || s.rerouted < w.ForwardsSince(s.From) {
+				continue
+			}
+			if own := w.holdingsAt(s, s.rate); w.crowds(own) {
+				right, _ := w.View.Right(s.ID)
+				for _, c := range w.firstLeg(s, right.Former, s.rate) {
+					w.placed[c.lane] += max(0, c.rate-sumAt(own, c.lane).paths)
+				}
+			}
+		}
 	}
 }
 

@@ -412,3 +412,28 @@ func TestUntilTheUpgradeIsFinalNoRuleSaysThatItOverbooksAndThatIsUndone(t *testi
 	s.settle()
 	s.stands("hit: no_capacity at m:z, stays: m z 60M")
 }
+
+func TestABootWhoseLinksComeUpOneByOneGivesNoRoomToAServiceThatWaits(t *testing.T) {
+	for trial := range 32 {
+		s := newShop(t, "a-z a-b b-z")
+		for _, name := range []string{"pay", "web", "waits"} {
+			s.put(name, "10.0.0.0/8 60M", "a")
+		}
+		s.pass(15 * time.Second)
+		s.device("a").restart(true)
+		s.cut[s.link("a", []string{"b", "z"}[trial%2])] = true
+		for i := range 40 {
+			if i == 4+trial/2 {
+				clear(s.cut)
+			}
+			s.put(fmt.Sprint("small", i), "10.0.0.0/8 8k", "z")
+			s.tick()
+		}
+		s.pass(45 * time.Second)
+		for name, carries := range map[string]bool{"pay": true, "web": true, "waits": false} {
+			if service, _ := s.View.Service(s.app.ID, name); (s.way(service) != "") != carries {
+				t.Fatalf("trial %d: %s goes %q", trial, name, s.way(service))
+			}
+		}
+	}
+}
