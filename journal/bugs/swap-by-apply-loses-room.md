@@ -11,4 +11,4 @@ The waiting order took the room of one line, which stayed down as `no_capacity`.
 
 **Test.** `TestARightFollowsItsServiceAndHeedsOnlyItsFirstSwitch` in internal/state/view, `TestAnExchangeTooLongForOneWriteIsRefused` in internal/cli/provision, and the case `saved/swap-by-apply-loses-room`.
 
-**Cost.** A cycle of over 255 services with bandwidths takes two files. A service with a new name is still a new order, and so goes last.
+**Cost.** A cycle of over 255 services with bandwidths takes two files.

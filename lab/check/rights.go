@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"maps"
@@ -40,6 +41,26 @@ func (m *model) inheritRight(is *pb.PlanService, r right) {
 	assign(&m.book, m.book.rights, is.Id, r, is.Bandwidth != 0)
 }
 
+// estate is a removed service, and its right.
+type estate struct {
+	right
+	of *pb.PlanService
+}
+
+// rename gives a service that has been granted nothing the earliest right of those that were removed and had its traffic.
+func (m *model) rename(is *pb.PlanService, removed map[string]estate) {
+	own, known := m.book.rights[is.GetId()]
+	var best *right
+	for _, e := range removed {
+		if e.of.From == is.GetFrom() && e.of.FromPort == is.GetFromPort() && e.of.FromVlan == is.GetFromVlan() && bytes.Equal(e.of.Prefix, is.GetPrefix()) && (best == nil || e.rank < best.rank) {
+			best = &e.right
+		}
+	}
+	if known && own.granted == 0 && best != nil {
+		assign(&m.book, m.book.rights, is.Id, *best, true)
+	}
+}
+
 func (m *model) rankOf(number uint64) uint64 {
 	const run, size = 1 << 20, 64 << 20
 	if number < run {
@@ -71,8 +92,15 @@ func (m *model) plannedRights(edits []*pb.PlanService) (follow func()) {
 		before[e.Name] = m.planned(e.Name)
 	}
 	return func() {
+		removed := map[string]estate{}
 		for name, was := range before {
+			if r, has := m.book.rights[was.GetId()]; has && m.planned(name) == nil {
+				removed[name] = estate{r, was}
+			}
 			m.keepRight(was, m.planned(name))
+		}
+		for name := range before {
+			m.rename(m.planned(name), removed)
 		}
 		m.book.end(true)
 	}

@@ -51,6 +51,10 @@ func TestCheckerAndViewAgreeOnRightsBeforeAndAfterFinalizing(t *testing.T) {
 		switch {
 		case i == 80:
 			d.commit(evidence.Rules5.Entry().Raw, d.change(&pb.PlanEdit{Rules: uint32(evidence.Rules5)}))
+		case i == 235:
+			if s, has := d.view.Plan().Service("own1"); has {
+				d.commit(d.change(&pb.PlanEdit{Services: []*pb.PlanService{{Name: "own1"}, {Name: "own2", Prefix: evidence.PrefixBytes(s.Prefix), To: uint32(s.To), Bandwidth: 10e6}}}))
+			}
 		case i%21 == 0:
 			d.commit(own(i))
 		}
@@ -62,6 +66,11 @@ func TestCheckerAndViewAgreeOnRightsBeforeAndAfterFinalizing(t *testing.T) {
 		operations := []*pb.Operation{o, viewtest.Put("bad", "no prefix", "", "")}[:1+rng.IntN(8)/7]
 		if i%4 == 0 {
 			operations = slices.Insert(operations, 0, viewtest.Remove(fmt.Sprint(n)))
+		}
+		if i%4 == 1 && o.Put != nil { // It takes another name, and then its own again.
+			renamed := viewtest.Put("renamed", o.Put.Prefix, o.Put.From.Switch, o.Put.To.Switch)
+			_, _ = d.call("a", viewtest.Remove(o.Put.Name), renamed)
+			operations = slices.Insert(operations, 0, viewtest.Remove("renamed"))
 		}
 		_, _ = d.call("a", operations...)
 		d.commit(d.anyIngress(rng), d.anyIngress(rng), d.anyIngress(rng))

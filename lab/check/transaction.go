@@ -86,11 +86,11 @@ func (s *service) overlaps(o *service) bool {
 // transact applies all of a write's operations, or none.
 func (m *model) transact(a *application, operations []*pb.Operation) (r refusal, operation int, detail string) {
 	defer func() { m.book.end(r == 0) }()
-	named, removed := map[string][]string{}, map[string]right{}
+	named, removed := map[string][]string{}, map[string]estate{}
 	for i, o := range operations {
 		if s := a.services[o.Remove]; s != nil {
 			if r, has := m.book.rights[s.Id]; has {
-				removed[o.Remove] = r
+				removed[o.Remove] = estate{r, s.PlanService}
 			}
 		}
 		if s := a.services[o.Put.GetName()+o.Remove]; s != nil && m.newRules() {
@@ -100,11 +100,14 @@ func (m *model) transact(a *application, operations []*pb.Operation) (r refusal,
 			return r, i, detail
 		}
 		if r, has := removed[o.Put.GetName()]; has {
-			m.inheritRight(a.services[o.Put.Name].PlanService, r)
+			m.inheritRight(a.services[o.Put.Name].PlanService, r.right)
 			delete(removed, o.Put.Name)
 		}
 	}
 	for i, o := range operations {
+		if s := a.services[o.Put.GetName()]; s != nil {
+			m.rename(s.PlanService, removed)
+		}
 		if s := a.services[o.Put.GetName()]; s != nil && s.Revision == a.position && o.Put.Constraints.GetDiverseFrom() != "" {
 			if partner := a.services[s.Constraints.GetDiverseFrom()]; partner == nil || partner == s || partner.Line != s.Line || partner.Constraints.GetDiverseFrom() != s.Name {
 				return unpaired, i, ""

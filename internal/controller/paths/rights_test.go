@@ -2,6 +2,7 @@ package paths_test
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -435,5 +436,28 @@ func TestABootWhoseLinksComeUpOneByOneGivesNoRoomToAServiceThatWaits(t *testing.
 				t.Fatalf("trial %d: %s goes %q", trial, name, s.way(service))
 			}
 		}
+	}
+}
+
+func TestANewNameCostsAServiceNoRoom(t *testing.T) {
+	s := newShop(t, "a-z")
+	s.put("old", "10.0.0.0/8 60M", "a")
+	s.put("waits", "10.0.0.0/8 60M", "a")
+	s.settle()
+	renamed := s.spec("old", "10.0.0.0/8 60M", "a")
+	renamed.Name = "new"
+	s.commit(time.Millisecond, s.app.Sign(viewtest.Remove("old"), &pb.Operation{Put: renamed}))
+	s.settle()
+	s.stands("new: a z 60M, waits: no_capacity at a:z")
+
+	own := func(name string, last byte) *pb.PlanService {
+		return &pb.PlanService{Name: name, Prefix: evidence.PrefixBytes(netip.PrefixFrom(netip.AddrFrom4([4]byte{11, last}), 16)), From: uint32(s.id("z")), To: uint32(s.id("a")), Bandwidth: 60 * mega}
+	}
+	for _, edit := range [][]*pb.PlanService{{own("first", 1)}, {own("second", 2)}, {{Name: "first"}, own("third", 1)}} {
+		s.edit(&pb.PlanEdit{Services: edit})
+		s.settle()
+	}
+	if third, _ := s.View.Service(0, "third"); s.way(third) == "" {
+		t.Error("the operators' service has lost its room with its name")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"maps"
+	"net/netip"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -68,9 +69,9 @@ func (t *transaction) setRightAside(was plan.Service) {
 	t.flush()
 	if right, known := t.Right(was.ID); known {
 		if t.setAside == nil {
-			t.setAside = map[string]fact.Right{}
+			t.setAside = map[string]bequest{}
 		}
-		t.setAside[was.Name] = right
+		t.setAside[was.Name] = bequest{right, trafficOf(was)}
 	}
 	t.keepRight(was, plan.Service{})
 }
@@ -84,18 +85,59 @@ func (t *transaction) returnRight(is plan.Service) {
 	}
 }
 
+// bequest is the right of a service that has been removed, and the traffic that it took.
+type bequest struct {
+	fact.Right
+	traffic traffic
+}
+
+type traffic struct {
+	from   ident.Switch
+	in     plan.Attachment
+	prefix netip.Prefix
+}
+
+func trafficOf(s plan.Service) traffic { return traffic{s.From, s.In, s.Prefix} }
+
+// bequeath ends a write or a change, given the services that it has put. One that takes the traffic of a removed service is that under a new name.
+func (t *transaction) bequeath(put iter.Seq[plan.Service]) {
+	if len(t.setAside) == 0 {
+		return
+	}
+	left := map[traffic]fact.Right{}
+	for _, b := range t.setAside {
+		if other, has := left[b.traffic]; !has || b.Rank < other.Rank {
+			left[b.traffic] = b.Right
+		}
+	}
+	for s := range put {
+		own, known := t.Right(s.ID)
+		if right, has := left[trafficOf(s)]; has && known && own.Granted == 0 {
+			t.set(fact.RightKey(s.ID), own.Record(), right.Record())
+		}
+	}
+}
+
 // keepPlannedRights follows the changes of the operators' services since an earlier plan.
 func (ed *Editor) keepPlannedRights(old *plan.Plan) {
 	if old == ed.plan || ed.rules < evidence.Rules5 {
 		return
 	}
+	t, put := transaction{Editor: ed}, []plan.Service(nil)
 	for key := range plan.Diff(old, ed.plan) {
-		if name, isService := plan.ServiceOfKey(key); isService {
-			was, _ := old.Service(name)
-			is, _ := ed.plan.Service(name)
-			(&transaction{Editor: ed}).keepRight(was, is)
+		name, isService := plan.ServiceOfKey(key)
+		if !isService {
+			continue
+		}
+		was, _ := old.Service(name)
+		if is, stays := ed.plan.Service(name); stays {
+			t.keepRight(was, is)
+			put = append(put, is)
+		} else {
+			t.setRightAside(was)
 		}
 	}
+	t.bequeath(slices.Values(put))
 }
 
 // enterRules5 gives each service with a bandwidth its right, as far as the ingress rules in the view show it.

@@ -23,7 +23,7 @@ type transaction struct {
 	// partners has, by name, those that the write's services had before each operation.
 	partners map[string][]string
 	// setAside has, by name, the rights of the services that the write has removed, and not put again.
-	setAside map[string]fact.Right
+	setAside map[string]bequest
 	// detail goes with a refusal.
 	detail string
 }
@@ -45,6 +45,13 @@ func (t *transaction) run(operations []*pb.Operation) fact.Outcome {
 			}
 		}
 	}
+	t.bequeath(func(yield func(plan.Service) bool) {
+		for _, op := range operations {
+			if s, is := t.Service(t.grant.ID, op.Put.GetName()); is && !yield(s) {
+				return
+			}
+		}
+	})
 	return fact.Outcome{}
 }
 
