@@ -14,4 +14,4 @@ So `work.reclaim` passes it over, and only a shedding round, one in 16, moves or
 
 **Cost.** While a link is overbooked, a round looks at the services of the switches that have just booted. A waypoint's boot is not covered, since no record has the later legs.
 
-**Test.** `TestABootWhoseLinksComeUpOneByOneGivesNoRoomToAServiceThatWaits`. The tester's case, which takes 160 s, is `placement/reboot-gives-room-to-waiting-service`. It can pass with the bug present, above all on busy cores, where the orders are sparse.
+**Test.** `TestABootWhoseLinksComeUpOneByOneGivesNoRoomToAServiceThatWaits`. The tester had a case on real bridges, which took 160 s and could pass with the bug present. It is not kept.
