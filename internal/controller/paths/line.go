@@ -82,7 +82,7 @@ func (x *index) routeOf(c *fabric.Chain) route.Route {
 
 // pathOf returns a service's present path as a route, if it could be laid again as it is.
 func (x *index) pathOf(b *book) *route.Route {
-	if !b.service.works || b.service.onBackup || !b.fits(b.current) {
+	if !b.service.works || b.service.onBackup || !b.suits(b.current) {
 		return nil
 	}
 	r := x.routeOf(b.current)

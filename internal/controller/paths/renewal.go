@@ -8,25 +8,23 @@ import (
 )
 
 // When a key ends, the view renews the seed of the tags. A chain of a former seed is stale. It carries until its service's turn for a
-// review comes, and is then replaced as for a new waypoint, with no packet lost.
+// review comes, and is then replaced as for a new waypoint, with no packet lost unless a table has no room for both.
 
 // stale reports whether a chain has tags, and they are of a former seed.
 func (b *book) stale(c *fabric.Chain) bool { return len(c.Stops) > 1 && c.Serial < b.FirstSerial() }
 
-// arrivals yields the chains that may stay and have a rule that ends a leg, each with the stop of such a rule.
-func (b *book) arrivals(yield func(*fabric.Chain, int) bool) {
+// delivering yields the chains that may stay, and whose egress takes packets by a tag.
+func (b *book) delivering(yield func(*fabric.Chain) bool) {
 	for _, c := range append([]*fabric.Chain{b.current}, b.others...) {
-		for i := 1; c != nil && i < len(c.Rules); i++ {
-			if c.Rules[i] != nil && !yield(c, i) {
-				return
-			}
+		if c != nil && len(c.Stops) > 1 && c.Egress() != nil && !yield(c) {
+			return
 		}
 	}
 }
 
 func (b *book) eldest() uint64 {
 	serial := uint64(math.MaxUint64)
-	for c := range b.arrivals {
+	for c := range b.delivering {
 		serial = min(serial, c.Serial)
 	}
 	return serial
@@ -42,7 +40,8 @@ func (x *index) noteRenewal() {
 	}
 }
 
-// expire has the switches take no more of the stale tags of services that have long been down, and so can get no new chain.
+// expire has nothing more delivered by the stale tags of services that have long been down, and so can get no new chain.
+// Their other rules stay, since those hold their room.
 func (w *work) expire() {
 	var due []*service
 	for s := range w.stranded {
@@ -63,9 +62,9 @@ func (w *work) expired(s *service) (steps []step) {
 			return nil
 		}
 	}
-	for c, i := range b.arrivals {
-		if sw := c.Stops[i].Switch; b.stale(c) && !w.stations[sw].isolated {
-			steps = append(steps, removal(sw, c.Rules[i].Entry))
+	for c := range b.delivering {
+		if b.stale(c) && !w.stations[c.End()].isolated {
+			steps = append(steps, removal(c.End(), c.Egress().Entry))
 		}
 	}
 	return steps

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/controller/paths"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -92,7 +93,7 @@ func TestAServiceThatIsDownKeepsNoFormerTag(t *testing.T) {
 		"a dead ingress": func(w *world) { w.device("a").dead = true },
 	} {
 		w := laid(t, "a-f1 f1-z", "firewall")
-		read := w.tags()
+		read := []uint64{w.device("z").table.Rules[0].Arrival.Tag}
 		fail(w)
 		w.dismiss(1)
 		for range 15 * time.Second / longest {
@@ -100,6 +101,9 @@ func TestAServiceThatIsDownKeepsNoFormerTag(t *testing.T) {
 		}
 		if w.takesAny(read) {
 			t.Errorf("after %s, the tags were %x, and are %x", name, read, w.tags())
+		}
+		if len(w.device("f1").table.Rules) != 1 {
+			t.Errorf("after %s, the waypoint has lost the rule that holds the next leg's room", name)
 		}
 		clear(w.cut)
 		w.device("a").restart(false)
@@ -133,5 +137,37 @@ func TestAServiceReturnsAfterARecoveryThatLosesARenewal(t *testing.T) {
 	w.settle()
 	if w.expect("a f1 z"); w.takesAny(lost) {
 		t.Errorf("the lost versions' tags were %x, and there are %x", lost, w.tags())
+	}
+}
+
+func TestARenewalEndsThoughTablesAreFull(t *testing.T) {
+	w := laid(t, "a-f1 f1-z", "firewall")
+	w.edit(&pb.PlanEdit{Services: []*pb.PlanService{w.service("b", "11.0.0.0/8", "a", "z", nil), w.service("c", "12.0.0.0/8", "a", "z", nil)}})
+	w.settle()
+	read := w.tags()
+	w.device("f1").room, w.device("z").room = 3, 3
+	w.dismiss(1)
+	if w.settle(); w.takesAny(read) || w.down() > 0 {
+		t.Errorf("%d are down; the tags were %x, and are %x", w.down(), read, w.tags())
+	}
+}
+
+func TestALinesWayBackKeepsToItsPathInARenewal(t *testing.T) {
+	for phase := range 8 {
+		s := newShop(t, "a-b b-z a-c:20 c-z")
+		s.put("first", plan.WithBandwidth("10.0.0.0/8", 60*mega), "a")
+		s.settle()
+		s.put("line", plan.WithBandwidth(netfile.Line, 60*mega), "a")
+		s.settle()
+		for range phase {
+			s.step(longest)
+		}
+		s.dismiss(1)
+		line, _ := s.View.Service(s.app.ID, "line")
+		for range 5 * time.Second / paths.Tick {
+			if s.step(paths.Tick); s.way(line.Reversed()) != "z c a" {
+				t.Fatalf("the way back is %q", s.way(line.Reversed()))
+			}
+		}
 	}
 }

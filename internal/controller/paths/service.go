@@ -51,7 +51,7 @@ type verdict struct {
 	unfinished, retired bool
 	// misclassed says that its chain still takes the backups of a former class, or is policed at a former rate.
 	misclassed bool
-	// eldest is the least serial of the chains by whose tags some switch takes its packets.
+	// eldest is the least serial of the chains by whose tags an egress takes its packets.
 	eldest uint64
 	// costed says that its constraints bound its cost.
 	costed bool

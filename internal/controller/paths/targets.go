@@ -131,7 +131,7 @@ func (p *pair) jointly() (targets [2]*route.Route, ok bool) {
 func (p *pair) improves(i int, r route.Route) bool {
 	s := p.sides[i]
 	path := p.pathOf(s.book)
-	if path == nil || p.cramped(s.book) {
+	if path == nil || s.stale(s.current) || p.cramped(s.book) {
 		return true
 	}
 	if was, is := s.service.joins(s.service.waypoints), s.service.joins(lawful.WaypointsOf(r)); was != is {

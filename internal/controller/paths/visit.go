@@ -184,7 +184,7 @@ func (w *work) lay(b *book, c *fabric.Chain, l layout, turn bool) (steps []step)
 		if c.Rules[i] == nil || c.Rules[i].Entry != e || again {
 			steps = append(steps, w.settingRule(b.service, stop.Switch, e))
 		}
-		if i > 0 && c.Rules[i] == nil && !b.service.works && w.Has(stop.Switch, segment.TableFull, "") {
+		if i > 0 && c.Rules[i] == nil && (!b.service.works || b.stale(b.current)) && w.Has(stop.Switch, segment.TableFull, "") {
 			steps = append(steps, b.makingRoom(c, stop.Switch)...)
 		}
 	}
