@@ -11,7 +11,7 @@ It takes a backup that starts where the packets are still unsplit, as at the ing
 By its source, `mpls_gso_segment` refuses unless the bytes from the label to the inner network header are a multiple of four, and here they are 18. So [loading `mpls_gso`](mpls-gso-not-loaded.md) does not help.
 
 **Fix.** On the kernel's datapath, the switch that puts a packet on its leg wraps it in NSH alone, which Linux splits. Any switch of the earlier release reads that as one more wrapper.
-In the case, 5 MB then crossed the backup with no packet dropped. A switch in transit keeps to MPLS: cards do not merge packets in NSH, and [NSH would cost it a cache entry for each service](../pipeline-header.md), which a leg's first switch has anyway.
+In the case, 5 MB then crossed the backup with no packet dropped, and so it did in one run with a pair of IPv4 services. A switch in transit keeps to MPLS: cards do not merge packets in NSH, and [NSH would cost it a cache entry for each service](../pipeline-header.md), which a leg's first switch has anyway.
 
 **What stays.** A backup of more than 32 nibbles keeps its MPLS, since two wrappers would pass the links' MTU. So does one that starts in transit, after links that are all veths and have passed the packet on unsplit.
 
