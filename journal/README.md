@@ -262,6 +262,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Trials and reviews
 
+- [trial-of-constraints-and-tags](trial-of-constraints-and-tags.md): The renewal of tags, tried by a new tester with real packets.
 - [trial-of-the-rejoin-fixes](trial-of-the-rejoin-fixes.md): Empty folders, copies and removed controllers, tried by a new tester.
 - [trial-of-counters-ping-and-restarts](trial-of-counters-ping-and-restarts.md): Those fixes, tried by a new tester.
 - [trial-of-the-upgrade-to-rules-5](trial-of-the-upgrade-to-rules-5.md): The upgrade and its way back, on full links and with packets.

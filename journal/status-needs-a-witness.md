@@ -17,7 +17,7 @@ Without a witness a path is `unknown`, and a backup is not ready. A fault that s
 None of those was built.
 
 **Against real packets.** `go test ./lab/ovs/storm -run Status -status-rounds 14` stops up to four of six agents, cuts up to three links, and mends nothing until a status agrees with the next second's packets of 23 services.
-On a very busy machine, all 14 rounds agreed within 5 s. Of 322 verdicts, 142 were carrying and delivered, 110 were down and did not, and 70 were unknown. The trial takes the first status that agrees, so it does not show that none errs later. It is not in CI, which has no room for it.
+On a very busy machine, all 14 rounds agreed within 5 s. Of 322 verdicts, 142 were carrying and delivered, 110 were down and did not, and 70 were unknown. The trial takes the first status that agrees, so it does not show that none errs later. CI plays eight rounds as a hunt.
 
 **What it costs.** Each count reads every switch's time of last report, and the links that have a complaint. After a loss of quorum of over 25 s, services are unknown until their switches have reported again.
 They are counted in `cairn_services{state="unheard"}`, for which `CairnServicesDown` pages.
