@@ -26,6 +26,7 @@ import (
 // A request to rejoin can outlive its run, and be locked when the right folder is back. No later block is then open to that folder's
 // incarnation, and the new one may not start on a mere lock. But the watermark shows that the new one has never voted. So the folder takes
 // it as a second name: one voter with one memory, which signs with whichever the view at its lock names.
+// No other folder may. It would not know what the replaced incarnation has promised, or which terms that has opened since the request.
 //
 // A lost vote may have reached only one peer, so the rest get two heartbeats more to answer. Waiting longer
 // while the others commit would gain nothing: when a lost vote can do harm, liars can stop them.
@@ -54,9 +55,11 @@ type restart struct {
 	// shown is the highest certified block in their answers. Only a head that has reached it can show
 	// that the disk's incarnation has been replaced.
 	shown cert.Mark
-	// asked is the new incarnation that this run or an earlier one has asked for, or 0. Only the watermark keeps it: a disk that knew it
-	// could be restored after that incarnation had voted.
-	asked uint64
+	// asked is the new incarnation that this run or an earlier one has asked for in place of replaces, or 0. Only the watermark
+	// keeps it: a disk that knew it could be restored after that incarnation had voted.
+	asked, replaces uint64
+	// entitled is set if this run may take that up: it has asked itself, or has started with the memory of the one that is replaced.
+	entitled bool
 	// rejoin is this run's request. It waits for the sync that is numbered noted.
 	rejoin *evidence.Entry
 	noted  uint64
@@ -76,7 +79,7 @@ func (s *restart) mustRejoin() string {
 
 // judgeDisk holds the disk to the watermark.
 func (s *restart) judgeDisk(w durable.Watermark, state *durable.State) {
-	s.mark, s.asked = w, w.Asked
+	s.mark, s.asked, s.replaces = w, w.Asked, w.Replaces
 	if path := s.here.GetWatermark(); path != "" && path == s.host.GetWatermark() {
 		w.Written = max(w.Written, s.core.Counter()) // It has voted nowhere else. A command has raised the counter.
 	}
@@ -84,6 +87,7 @@ func (s *restart) judgeDisk(w durable.Watermark, state *durable.State) {
 	if s.current = age == durable.Current; age == durable.Old && s.lost == "" {
 		s.lose(fmt.Sprintf("its disk is old: it has cast vote %d since this machine started, and the disk knows of %d", w.Synced, s.core.Counter()))
 	}
+	s.entitled = s.mustRejoin() == "" && s.holds(w.Replaces)
 }
 
 // watermark returns where the watermark belongs once all that has been stored is synced, or nil if it must stay.
@@ -97,7 +101,7 @@ func (s *restart) watermark() *durable.Watermark {
 	case s.mark.Asked == s.asked:
 		return nil
 	}
-	s.mark.Asked = s.asked
+	s.mark.Asked, s.mark.Replaces = s.asked, s.replaces
 	return new(s.mark)
 }
 
@@ -177,10 +181,11 @@ func (s *restart) lose(why string) {
 // askToRejoin asks for a new incarnation in place of the one that the head names, and takes it up once
 // the head names that. By then the controller has caught up to the block that holds the request.
 func (s *restart) askToRejoin(named uint64) {
-	if s.asked != 0 && s.asked == named {
+	if s.entitled && s.asked != 0 && s.asked == named {
 		if !s.disk.unsaved {
+			// An earlier run's request may have been overtaken by a later one, so the probe goes on.
+			s.lost, s.open, s.forgot = "", s.open && s.rejoin == nil, 0
 			s.incarnation, s.alias, s.asked, s.rejoin = named, 0, 0, nil
-			s.lost, s.open, s.forgot = "", false, 0
 			s.settleHere()
 			s.disk.storeMemory()
 		}
@@ -191,9 +196,8 @@ func (s *restart) askToRejoin(named uint64) {
 		return
 	}
 	if s.rejoin == nil || s.rejoin.Rejoin.Replaces != named {
-		if s.rejoin != nil || s.asked == 0 { // An earlier run's request may yet commit, so this one repeats it.
-			s.asked, s.disk.sync, s.noted = s.random.Uint64(), true, s.disk.asked+1
-		}
+		s.asked, s.replaces, s.entitled = s.random.Uint64(), named, true
+		s.disk.sync, s.noted = true, s.disk.asked+1
 		raw := evidence.SignRejoin(s.self.Cluster, s.self.Key, &pb.Rejoin{Member: uint32(s.self.ID), Replaces: named, Incarnation: s.asked})
 		s.rejoin, _ = evidence.Parse(raw) // It was just made.
 	}
@@ -208,12 +212,12 @@ func (s *restart) followLock(named uint64) {
 	if s.asked == 0 && s.alias == 0 || !s.core.Voting() || s.core.Bound() {
 		return
 	}
-	switch wanted := s.core.Expected(); wanted {
-	case 0, s.incarnation:
+	switch wanted := s.core.Expected(); {
+	case wanted == 0 || wanted == s.incarnation:
 		return
-	case s.alias:
+	case wanted == s.alias:
 		s.incarnation, s.alias = wanted, s.incarnation
-	case s.asked:
+	case wanted == s.asked && s.entitled:
 		s.incarnation, s.alias, s.asked, s.rejoin = wanted, named, 0, nil
 	default:
 		return

@@ -71,13 +71,12 @@ func TestAnIncarnationThatHasVotedPassesToNoOtherFolder(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 1}).boot()
 	n := s.Nodes[2]
-	named := func() uint64 { return s.Oracle.Top.View.Standing(n.Signer.ID).Incarnation }
 	remount := n.runBare()
 	s.awaitVote(n, 3*time.Second)
-	spent := named()
+	spent := s.named(n)
 	remount()
 	s.run(10 * time.Millisecond)
-	if s.awaitVote(n, 3*time.Second); named() == spent {
+	if s.awaitVote(n, 3*time.Second); s.named(n) == spent {
 		t.Error("the old folder votes as the incarnation of the new one")
 	}
 }

@@ -6,8 +6,8 @@ type Watermark struct {
 	Epoch, Incarnation uint64
 	// The disk's vote counter is between these two, which differ only during a sync.
 	Synced, Written uint64
-	// Asked is an incarnation that a run has asked to rejoin as, and that none has taken up, or 0.
-	Asked uint64
+	// Asked is an incarnation that a run has asked to rejoin as, and that none has taken up, or 0. Replaces is the one before it.
+	Asked, Replaces uint64
 }
 
 // Age is what a watermark shows of a disk.
@@ -39,6 +39,6 @@ func (w Watermark) Towards(next Watermark) Watermark {
 	if w.Incarnation == next.Incarnation {
 		w.Written = max(w.Written, next.Written)
 	}
-	w.Asked = next.Asked // It is forgotten here before any disk has it.
+	w.Asked, w.Replaces = next.Asked, next.Replaces // It is forgotten here before any disk has it.
 	return w
 }

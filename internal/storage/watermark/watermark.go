@@ -25,7 +25,7 @@ import (
 const (
 	prefix = "watermark-"
 	// A file holds the four numbers of its watermark, and then the path of its data folder. Once a run has
-	// asked to rejoin, a zero byte and that incarnation follow.
+	// asked to rejoin, a zero byte, that incarnation and the one that it replaces follow.
 	markSize = 4 * 8
 	// orphanLife is how long a watermark outlasts its data folder, which may only be on its way back from a copy.
 	orphanLife = time.Hour
@@ -106,7 +106,10 @@ func open(folder, dataDir string, owner store.Owner, boot string) (*File, error)
 		return binary.BigEndian.Uint64(content[at:])
 	}
 	if len(content) >= markSize {
-		f.held = durable.Watermark{Epoch: number(0), Incarnation: number(8), Synced: number(16), Written: number(24), Asked: number(f.pathEnd + 1)}
+		f.held = durable.Watermark{
+			Epoch: number(0), Incarnation: number(8), Synced: number(16), Written: number(24),
+			Asked: number(f.pathEnd + 1), Replaces: number(f.pathEnd + 9),
+		}
 	}
 	return f, nil
 }
@@ -164,7 +167,8 @@ func (f *File) Set(w durable.Watermark) error {
 		return nil
 	}
 	if w.Asked != f.held.Asked {
-		if _, err := f.file.WriteAt(binary.BigEndian.AppendUint64([]byte{0}, w.Asked), int64(f.pathEnd)); err != nil {
+		note := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{0}, w.Asked), w.Replaces)
+		if _, err := f.file.WriteAt(note, int64(f.pathEnd)); err != nil {
 			return err
 		}
 	}

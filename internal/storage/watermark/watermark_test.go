@@ -20,7 +20,7 @@ func TestEachDataFolderHasAWatermarkOfItsOwn(t *testing.T) {
 		return f.Held()
 	}
 	t.Chdir(t.TempDir())
-	f, mark := must.Get(Open(folder, "data", owner)), durable.Watermark{Epoch: 1, Incarnation: 2, Synced: 3, Written: 4, Asked: 5}
+	f, mark := must.Get(Open(folder, "data", owner)), durable.Watermark{Epoch: 1, Incarnation: 2, Synced: 3, Written: 4, Asked: 5, Replaces: 6}
 	defer f.Close()
 	must.Pass(t, f.Set(mark))
 	if got := held(must.Get(filepath.Abs("data")), owner); got != mark {
