@@ -39,3 +39,21 @@ It now also takes a lower rate that the same service had before, unless the serv
 1. Any earlier lower rate passes, not just the last that was granted. Not mended: the record does not show when the view learnt of a policer.
 2. Writes within one version were not ordered. Mended.
 3. No planted fault reached the new part. One does now, with another service's rate.
+
+## Three tests that changed with the core's fixes
+
+The reader is a model that wrote none of these changes. It played the case once on each release, and planted four bugs.
+
+**`saved/cut-off-removed-quorum-saves`: the old case was wrong, and its successor is less strict in one point, as it must be.** Both [proofs](bugs/cut-off-removed-quorum-saves.md) hold.
+The six cannot tell the cut from a dead c7, and no witness reached the new cluster, so the old case could be passed only by breaking promise 4 or by an alert with no evidence.
+The successor supplies a witness, and waits up to 20 s for the count. It keeps the three controllers, and also demands the `LOST` line with the change's name. 17bc9f12 fails it, and the present programs pass.
+It does not show the bug of its name fixed: the receipt is given, and the stolen key works. The manual's promise of the alert gained a condition, and the loss is listed as a limit.
+
+**`TestAHomeThatTrailsByThreePromisesContestsNoKey`: the old test was right about the old home, and wrong as a test of the fix.** It played a home that states no lag, so no change to the home could turn it.
+With `TestAProofSaysHowOldItMayBe` the successor is as strict for homes of this release. An agent that ignores the lag fails the first, and a trailing home that states one promise fails the second. Only the number 1,500 joins the two.
+The old input still contests the key, and a home of 17bc9f12 still sends it. So the bug lasts until the homes are upgraded, and no test shows that now.
+The home's test also lowers what a fresh home states under a promise of 10 s, from 30 s to 10 s. That follows from the definition of freshness.
+
+**`TestDatagramsToDeadNeighboursLeaveRoomForALiveOnes`: the old test was wrong in its one socket, and its successor is narrower in one point.** The switches' port has eight sockets or more, and the new test sends to dead neighbours through each of its two.
+It fails with no spare socket, and with a spare that takes every datagram. But the old test did not need the live end to have spoken, and the new one does. That is as strict for receipts, which the bug is named for, if they follow their report within a second.
+A later receipt, or a decision for a quiet switch, can still be lost, and no test shows it. The test's end speaks an hour in the future, so nothing tests the length of that second.

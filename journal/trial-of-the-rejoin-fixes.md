@@ -28,7 +28,7 @@ c1 then started on its true folder, in most rounds after one of these: a kill wi
 
 ## Leads
 
-The first four are from reading alone.
+The first four are from reading alone. Another model has since shown the first three in the simulator, and [fixed them](bugs/rejoin-passes-to-wrong-folder.md).
 
 - **An incarnation can be named twice.** 17bc9f12 does not clear `Asked`. If X commits and that release replaces it by Y, a later lost run asks for Y to X. Both requests then stay valid in turn, so a liar could replay them and keep the controller out. A move to another machine and back should do the same.
 - **A second proposal.** A conviction rests on "a leader's rejoin can commit only in a later term than any that it has opened". A true folder can now open a later term before it has checked the lock. If it is killed, and an empty folder takes up the final request with no probe, that might lead the same term again.

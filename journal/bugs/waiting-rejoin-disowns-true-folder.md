@@ -11,7 +11,7 @@ If the request was only waiting in a lane, the true folder helped to lock it, wi
 
 - A run notes the incarnation that it asks for in the watermark, before the request leaves. The note is cleared before any disk has that incarnation, so it is taken up once at most.
 - A later run on a sound folder takes it up as an *alias*, when the view at its lock names it. It stores both, and signs with whichever its lock calls for. It changes only while its last prepare vote does not bind it, because the disk keeps one such vote.
-- A later run on any folder takes it up if the request is final, and a later empty one repeats the same request.
+- That folder also takes it up if the request is final. At first any folder did, and a later empty one repeated the request, which [was unsafe](rejoin-passes-to-wrong-folder.md).
 - A leader shows its lock to a member whose handover that lock makes void.
 
 | Option | Why not |
