@@ -78,4 +78,6 @@ func TestSimulateADrainAndAPreviewGoByThePathsThatTheServicesHave(t *testing.T) 
 	s.says("cairnctl plan draft unwire --unwire fw,2", "STOPPED, for want of room: a\n")
 	s.says("cairnctl plan check unwire", "STOPPED, for want of room: a\n")
 	s.says("cairnctl plan draft later --after unwire --capacity w2,3,50M", "NOT KNOWN with no connection")
+	s.change("--service a,10.0.0.0/8,e2,w2,bandwidth=110M")
+	s.says("cairnctl simulate", "NO ROOM NOW for their bandwidth: a\n")
 }

@@ -57,7 +57,7 @@ func TestAMovingCensusAnswersAsANewOne(t *testing.T) {
 					s, _ := v.Service(owner, listed.Name)
 					status := f.Status(&s)
 					if states[listed.State]++; (status.State == fabric.Stopped) != slices.Contains([]string{"down", "breach", "unknown"}, listed.State) ||
-						q.Application != "" && len(status.Path) != len(listed.Path) {
+						listed.State == "unknown" && !status.Why.Uncertain() || q.Application != "" && len(status.Path) != len(listed.Path) {
 						t.Fatalf("-paths.seed %d, version %d: the census says %v, and the fabric %+v", seed, v.Version(), listed, status)
 					}
 				}

@@ -173,16 +173,19 @@ func misnamed(t *testing.T, seed uint64, services int, uneven bool) (wrong []str
 func TestSimulationsAndPreviewsNameTheServicesThatTheControllersStopForWantOfRoom(t *testing.T) {
 	t.Parallel()
 	var short, most int
-	for seed := *firstSeed; seed < *firstSeed+4**numSeeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+9**numSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			services := [...]int{12, 12, 12, 120}[seed/2%4]
+			services := 12
+			if seed/2%4 == 3 && seed < *firstSeed+4**numSeeds { // The large ones take most of the time.
+				services = 120
+			}
 			wrong, named := misnamed(t, seed, services, services == 12)
 			if short, most = short+min(1, named), max(most, named); len(wrong) > 0 {
 				t.Errorf("the forecast was wrong of %v", wrong)
 			}
 		})
 	}
-	if t.Logf("%d trials foretold a shortage, of up to %d services", short, most); short < int(*numSeeds)/2 || most <= 8 {
+	if t.Logf("%d trials foretold a shortage, of up to %d services", short, most); short < int(*numSeeds) || most <= 8 {
 		t.Error("that is too few")
 	}
 }
