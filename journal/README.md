@@ -303,6 +303,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [shorter-manual](shorter-manual.md): What left the manual, and where each fact went.
 - [trial-of-daily-work](trial-of-daily-work.md): Bandwidth, histories, simulate, drains, the console and upgrades, tried from the manual.
 - [second-reading-of-the-last-changes](second-reading-of-the-last-changes.md): A verdict on each changed test, and what the shorter manual had lost.
+- [second-reading-of-the-answers-and-tags](second-reading-of-the-answers-and-tags.md): A verdict on each changed test. Three had become weaker, and were mended.
 
 ## Superseded
 
