@@ -57,7 +57,6 @@ Its first run failed on a stop for want of room, which the judge of plain failur
 
 ## What is left
 
-- The forecast is still a second controller: see [overbooking-forecast-wrong](bugs/overbooking-forecast-wrong.md). `room.StateOf` and `fact.Right` are pure, so it can call them once a status gives it the exact links and the record.
 - Two rounds within one commit can still give out the same room. That is undone as any overbooking is, so "only a failure overbooks" holds only up to that race.
 - A live switch that takes no decision, with over 1,024 new services that are all refused or all end at it, or 128 with constraints, still holds up the later ones. Nothing in the view says how long a service has asked. The record could.
 - Past a waypoint, the room that a boot has lost is guessed from the cheapest links.

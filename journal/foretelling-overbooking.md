@@ -99,3 +99,21 @@ These are the seeds 1 to 512, of which a quarter have 120 services on about ten 
 So the test plays its trials of 12 services at an uneven pace, and those of 120 at the rehearsal's. It allows none to be wrong, but either half of a pair may be the one that stops. Of 512 such trials 2 large ones still differed, which I did not trace.
 
 The comparison also found [two](bugs/stopped-though-room-was-freed.md) [faults](bugs/pair-makes-way-for-ever.md) of the controllers' own.
+
+At first the services left their backups in the very next round. On starved cores a link then blinked in a case, and a service that followed its reverse's firewall overbooked, and was stopped for good.
+I read that from the case's log, and did not trace it. They now wait 1.2 s. The table's counts are from before that.
+
+### What it costs
+
+Single runs, in CPU seconds, on 12,000 switches with 20,000 sold services. The copy placed them afresh, which its time includes. Neither has its reads, which I did not time.
+
+| | The copy | The rehearsal |
+|---|--:|--:|
+| The drain of an aggregation switch; of a core switch | 3.2; 3.4 | 1.5; 50 |
+| Every link; every duct | 6.5; 4.7 | 48; 34 |
+| Every switch | 6.3 | stopped after 200 |
+| Most memory, MiB | 140 | 440 |
+| 120 switches, 400 services, all failures | 0.05 | 0.8 |
+
+Ending a rehearsal as soon as nobody lacks room took the links from 93 s to 48. Nine tenths of the core switch's drain are the controllers' own searches round full links, so a faster search is what is left to gain.
+I did not run 100,000 services.

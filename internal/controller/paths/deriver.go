@@ -210,6 +210,7 @@ func (w *work) review(overlooks func(*service) bool) {
 				case !s.onBackup && again && w.services.len() > several && w.age(s.rerouted) > straying:
 				case !s.onBackup:
 					direct = append(direct, s)
+				case w.riders.has(s) && !w.stormy: // See dismount.
 				case w.calm || w.age(w.ridingSince(s)) >= riding:
 					bypassed = append(bypassed, s)
 				}

@@ -272,3 +272,16 @@ func TestNoServiceIsStoppedThatFitsOnceAnotherHasLeftADifferentLink(t *testing.T
 	s.report(30*time.Second, 1)
 	s.loseNone("early")
 }
+
+func TestALinkThatOnlyBlinksMovesNoServiceWithABandwidth(t *testing.T) {
+	s := newShop(t, "a-z a-b b-z")
+	s.put("pay", "10.0.0.0/8 60M", "a")
+	s.put("web", "10.0.0.0/8 60M", "a")
+	s.pass(15 * time.Second)
+	s.cut[s.link("a", "z")] = true
+	for range time.Second / paths.Tick {
+		s.tick()
+	}
+	clear(s.cut)
+	s.stands("pay: a z 60M, web: a b z 60M")
+}

@@ -28,11 +28,15 @@ func (r Round) sheds() bool { return r.Rarity() > Rare }
 // dismount takes the services with a bandwidth off their backups. All that one failure has put there go together, and so by rank,
 // where a review would take each in its turn. In a storm that is left to the reviews.
 func (w *work) dismount() {
-	if w.Resumed || w.stormy || !w.calm && w.ticks() == 0 {
+	if w.Resumed || w.stormy || w.ticks() == 0 {
 		return
 	}
+	ridden := riding
+	if w.calm { // A link that only blinks moves nobody.
+		ridden = patience
+	}
 	due := slices.DeleteFunc(slices.Collect(maps.Keys(w.riders)), func(s *service) bool {
-		return w.moving.has(s) || !w.TakesRules(s.From) || w.outOfSight(s) || !w.calm && w.age(w.ridingSince(s)) < riding
+		return w.moving.has(s) || !w.TakesRules(s.From) || w.outOfSight(s) || w.age(w.ridingSince(s)) < ridden
 	})
 	due = w.ranked(w.take(w.fairly(due), w.spanning(moveWork), moveWork))
 	for _, steps := range w.visits(due, (&errand{aim: keeping, searches: w.spanning(searchWork)}).of) {
