@@ -81,3 +81,8 @@ On 35b81342 two of the 1,040 jobs failed, and both tests were wrong.
 | | Once, a service whose raise was refused was rightly not in force. The check wanted every service that delivers to be in force. | It wants just those in force that deliver at their full bandwidth. |
 
 A job that gates after one play, as that one did, has not been tried. The record checks are now looped before a release.
+
+## A path that a change of rules breaks
+
+A drill now fails if a working path loses a rule where nothing has failed. The upgrade's drill then failed with 125 such paths, all in the second in which it replaces the processes that hold the simulated switches' tables.
+That is a loss of power which no schedule names, so the checker now leaves out the rules of a switch that has booted after the schedule's end. Each service must still carry again.

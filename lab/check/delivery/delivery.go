@@ -147,6 +147,9 @@ type replay struct {
 	broke []time.Duration
 	// powerCut marks the switches that have lost power since their agents last booted.
 	powerCut []bool
+	// replaced marks those that have booted after the schedule's end. An upgrade's drill then replaces the process that holds their tables.
+	replaced []bool
+	span     time.Duration
 	policies map[[2]string]netfile.Role
 	// writes are yet to be played, and named has the services that are there.
 	writes []Written
@@ -168,6 +171,7 @@ func play(w *workload.Workload, reports []Report, writes []Written) *replay {
 	r := &replay{
 		fibres: newFibres(n, workload.Stolen(w.Faults)), stations: make([]station, len(n.Switches)),
 		byEnd: make([][]*service, len(n.Switches)), byLink: make([][]*adjacency, len(n.Links)), powerCut: make([]bool, len(n.Switches)),
+		replaced: make([]bool, len(n.Switches)), span: w.Span(),
 		policies: map[[2]string]netfile.Role{}, writes: writes, named: map[string]*service{}, claims: map[claim]*terms{},
 	}
 	for sw := range r.stations {
@@ -256,7 +260,7 @@ func (r *replay) play(e workload.Event) {
 func (r *replay) hear(report Report) {
 	r.catchUp(report.At)
 	sw := report.Switch
-	r.speaker = sw
+	r.speaker, r.replaced[sw] = sw, r.replaced[sw] || report.Boot && report.At > r.span
 	// An agent may sign a little after its switch has lost power. It also boots after a recovery, with its table whole.
 	if r.now = report.At; report.Boot && r.powerCut[sw] {
 		r.powerCut[sw] = false
@@ -343,7 +347,7 @@ func (r *replay) begin(s *service, l loss) {
 			r.NoRoom++
 		}
 		r.Unprovoked = append(r.Unprovoked, fmt.Sprintf("%s at %.3f s: %s", s.Name, r.now.Seconds(), r.explain(l)))
-		if r.broke = append(r.broke, r.now); l.failed == never && l.why == noRule && !healed && r.stolen == "" {
+		if r.broke = append(r.broke, r.now); l.failed == never && l.why == noRule && !healed && r.stolen == "" && !r.replaced[l.sw] {
 			r.Needless = append(r.Needless, r.Unprovoked[len(r.Unprovoked)-1])
 		}
 	}
