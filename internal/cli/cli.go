@@ -28,7 +28,7 @@ const (
 	Failed
 	// Misused means that the command line was wrong, and nothing was tried.
 	Misused
-	// InDoubt means that an audit found no fault, but could not follow everything.
+	// InDoubt means that an audit found no fault, but could not follow everything, or that a certified change is not yet in force.
 	InDoubt
 )
 
@@ -79,7 +79,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	switch {
 	case errors.Is(err, program.ErrOutput):
 		return Failed
-	case errors.Is(err, read.ErrInDoubt):
+	case errors.Is(err, read.ErrInDoubt), errors.Is(err, operate.ErrNotInForce):
 		return InDoubt
 	case begun:
 		return Failed

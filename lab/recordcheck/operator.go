@@ -47,6 +47,9 @@ func draftAndApply(draft, label, edits string) error {
 		force = ""
 	}
 	text, err := ctl("plan apply changes/%s --json --timeout 6s%s", c.Note, force)
+	if strings.Contains(text, "certified, but not yet in force") {
+		err = nil
+	}
 	var result struct{ Version uint64 }
 	if c.Ended = now(); err == nil {
 		_ = json.NewDecoder(strings.NewReader(text[max(0, strings.Index(text, "{")):])).Decode(&result)

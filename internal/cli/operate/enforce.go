@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"reflect"
 	"slices"
 	"strings"
@@ -24,6 +25,17 @@ type enforcement struct {
 	Pending []string `json:"pending"`
 	// Doubtful names those among them of which the certified flows cannot tell, or that were not followed in time.
 	Doubtful []string `json:"doubtful,omitempty"`
+}
+
+// ErrNotInForce ends an apply whose change stands, and is seen not to be obeyed yet.
+var ErrNotInForce = errors.New("the change is certified, but not yet in force")
+
+// err also serves a nil enforcement.
+func (e *enforcement) err() error {
+	if e != nil && len(e.Pending) > len(e.Doubtful) {
+		return ErrNotInForce
+	}
+	return nil
 }
 
 // newlyBound returns the services whose present paths may break the policies of the next plan.

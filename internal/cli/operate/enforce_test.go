@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -21,8 +22,8 @@ func TestApplySaysWhetherAPolicyIsInForce(t *testing.T) {
 	s := founded(t)
 	apply := func(flags string) string {
 		out, err := s.run("cairnctl plan apply " + s.signed(flags))
-		if err != nil {
-			t.Fatal(err)
+		if pending := strings.Contains(out, "NOT YET IN FORCE"); pending != errors.Is(err, ErrNotInForce) || !pending && err != nil {
+			t.Fatalf("it said %q, and then %v", out, err)
 		}
 		return out
 	}

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -325,7 +326,7 @@ says whether the switches have reported that it is in force.`,
 			if err := show(o); err != nil {
 				return err
 			}
-			return outlastPromise(cmd, p)
+			return cmp.Or(outlastPromise(cmd, p), o.Enforcement.err())
 		})
 	}
 	return cmd

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli"
+	"github.com/cairn-sdn/cairn/internal/cli/operate"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
@@ -17,7 +18,7 @@ func (f *Fleet) Cairnctl(ctx context.Context, args ...string) (text string, err 
 	unanswered := testbed.Until(ctx, func() error {
 		var out, complaints strings.Builder
 		status := cli.Run(ctx, append([]string{"--config", f.ClientConfig}, args...), nil, &out, &complaints)
-		if text, err = out.String(), nil; status != cli.OK {
+		if text, err = out.String(), nil; status != cli.OK && !strings.Contains(complaints.String(), operate.ErrNotInForce.Error()) {
 			err = fmt.Errorf("cairnctl %v ended with %d:\n%s%s", args, status, &out, &complaints)
 		}
 		if strings.Contains(complaints.String(), client.ErrUnavailable.Error()) {

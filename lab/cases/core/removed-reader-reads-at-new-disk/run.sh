@@ -6,7 +6,7 @@
 export RUNTIME_DIRECTORY=$W/run
 change() {
 	{ ctl plan draft "$@" && ctl plan sign $1 --key t/operators/operator1.key && ctl plan sign $1 --key t/operators/operator2.key &&
-		ctl plan apply $1; } > change.log 2>&1 || setup_failed "$(cat change.log)"
+		{ ctl plan apply $1 || [ $? = 3 ]; }; } > change.log 2>&1 || setup_failed "$(cat change.log)"
 }
 found 4; start $ALL; well
 url=$(ctl credentials old.pem | grep -w c3 | grep -oP 'https://\S+'); [ -n "$url" ] || setup_failed "no address of c3"
