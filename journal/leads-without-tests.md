@@ -21,28 +21,25 @@ These have none. Each needs a test that is expected to fail, and then a fix or a
 | | `audit` passes IPVS, ebtables, BPF hooks and switching chips unseen. | [nftables-unseen](bugs/nftables-unseen.md) |
 | | A lying leader moves a history's times by 10 s. Three fast clocks end a drain early. A resumed virtual machine calls an old answer fresh for 500 ms. | [wrong-clocks](wrong-clocks.md) |
 | | A port `07` that a spreadsheet saved as `7` passes in a first plan. | [leads-backlogs](leads-backlogs.md) |
-| Stop | Going back with over two controllers while the upgrade is finalized all but stops writes for two minutes. | [rolling-upgrade](rolling-upgrade.md) |
-| | A switch has 4,153 link numbers and 32,496 adoptions for life, and nothing warns. | [driver-ports](driver-ports.md) |
+| Stop | A switch has 4,153 link numbers and 32,496 adoptions for life, and nothing warns. | [driver-ports](driver-ports.md) |
 | Lost packets | Repairs that find no room are stopped after 30 s. A busy switch's failover loses up to 497 ms. | [bandwidth](bandwidth.md), [pipeline-failover](pipeline-failover.md) |
 | | A new constraint, an unwiring with no drain or a new filter loses packets for some commits. Oversize packets get no ICMP. The searches for pairs and for room can miss. | [limits](../docs/reference/limits.md) |
 | Delay | A storm of 150 s at 120,000 switches, with two liars and uneven traffic, had a p99 of 4,117 ms. The tenfold network has not been run since it had 14 to 44 s. | [promise-4-missed](bugs/promise-4-missed.md) |
 | | On slow or lossy lines a link's report waits behind a table, once for 33 s. After a load some switches hold changes for 6 s. | [leads-volumes](leads-volumes.md) |
 
-## The console, in a browser
-
-- A service's history keeps its last 200 rows, so an outage four minutes back was gone. An open history or list of results freezes with no word.
-- After a forced drain of the egress, the history names another switch's link as the cause. `cairnctl service history` does too.
-- A search for an address gives a service whose prefix does not hold it. An exact name is crowded out by 14 longer ones, and a removed service is not found.
+The first three are [shown to have no whole fix](losses-with-no-fix.md).
 
 ## Seen once, or only read
 
-- After a switch's new key is added, its services show as "not back from a recovery", and history books an outage. A line's `from_vlan=0` takes the whole port.
-- `service put` stopped after 44 of 300 rows that `service apply` took. `ServiceHistory`'s `not_found` is not `client.ErrNotFound`.
+- A line's `from_vlan=0` takes the whole port.
+- `service put` stopped after 44 of 300 rows that `service apply` took.
 - After a reboot the new agent ran on a switch that was not moved. A path that was not moved lost its failover when a switch of its backup was.
 - The preview of a lowered capacity named the wrong link. On a ladder of 300 rungs, 2 of 10 diverse pairs never got their second path.
-- On starved cores, counters lost 88 of 200 packets, and 4,000 lines stood at 256 installed for 100 s. Ping orders of 250 KB reach a switch unchecked.
-- On Linux routers, `drain --wait` says that traffic has left while it still crosses.
+- On starved cores, counters lost 88 of 200 packets, and 4,000 lines stood at 256 installed for 100 s.
 - A tenant's port that is adopted after the move is unfiltered, though the switch had an ingress filter. An end with a VLAN may turn S-tags into C-tags.
 - [Older leads](leads-after-source-routing.md) are not all followed up.
 
 The ninth release's fixes left more: see the ends of [commands-that-stand](commands-that-stand.md), [a-right-to-room](a-right-to-room.md), [lines-at-filters](lines-at-filters.md), [shielding-the-host](shielding-the-host.md) and [holding-a-lost-hand-over](holding-a-lost-hand-over.md), and the leads of the trials of [the commands](trial-of-the-commands-fixes.md), [the edges](trial-of-the-edges.md) and [room and archives](trial-of-room-and-archives.md).
+
+Later fixes left those at the ends of [status-needs-a-witness](status-needs-a-witness.md), [renewing-tags](renewing-tags.md), [counting-each-packet-once](counting-each-packet-once.md), [judging-the-way-there](judging-the-way-there.md) and [rejoin-passes-to-wrong-folder](bugs/rejoin-passes-to-wrong-folder.md).
+So did the trials of [the clients' record](trial-of-the-clients-record.md), [the upgrade](trial-of-the-upgrade-to-rules-5.md), [filters and ports](trial-of-the-filters-and-ports.md), [counters and ping](trial-of-counters-ping-and-restarts.md) and [tags](trial-of-constraints-and-tags.md).
