@@ -87,7 +87,7 @@ func TestAPlaceholderIsNoDuctUnlessThePlanHadIt(t *testing.T) {
 	for cell, refused := range map[string]bool{
 		"n/a": true, "N/A": true, "#N/A": true, "n.a.": true, "NA": true, "-": true, "—": true, "?": true, "None": true, "(none)": true, "NULL": true, "NaN": true,
 		"unknown": true, "TBD": true, "north;?": true, "[]": true,
-		"": false, "0": false, "north": false, "NA-12": false, "nantes": false, "no 7": false, "管路": false,
+		"": false, "0": false, "north": false, "NA-12": false, "nantes": false, "NAN": false, "no 7": false, "管路": false,
 	} {
 		n := inDucts(must.Get(netfile.ParseDucts(cell)), "")
 		if err := change.CheckNames(new(netfile.Network), n); change.IsObjection(err) != refused {

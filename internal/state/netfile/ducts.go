@@ -74,8 +74,8 @@ func (n *Network) DuctsAlike() (pairs []string) {
 	return pairs
 }
 
-// placeholder matches what people and programs put in a cell that has no value.
-var placeholder = regexp.MustCompile(`(?i)^[\p{P}\p{S} ]*(n[./]? ?a|none|null|nil|nan|no|no duct|false|undefined|unknown|not (known|applicable|set)|tb[acd]|todo|empty|blank|missing)?[\p{P}\p{S} ]*$`)
+// placeholder matches what people and programs put in a cell that has no value. No program writes NAN, which may be a town's code.
+var placeholder = regexp.MustCompile(`(?i)^[\p{P}\p{S} ]*(n[./]? ?a|none|null|nil|(?-i:NaN|nan)|no|no duct|false|undefined|unknown|not (known|applicable|set)|tb[acd]|todo|empty|blank|missing)?[\p{P}\p{S} ]*$`)
 
 // DuctsForNone returns, quoted and in order, the names that seem to say that a link has no duct, such as n/a.
 func (n *Network) DuctsForNone() (names []string) {
