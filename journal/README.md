@@ -200,6 +200,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Speed
 
+- [figures-after-the-fixes](figures-after-the-fixes.md): The thaw at 36,000 switches, and what the fixes cost a storm with liars.
 - [draining-a-backlog](draining-a-backlog.md): Three waits are gone from an outage's backlog, and the rest is CPU.
 - [signature-lanes](signature-lanes.md), [signatures-without-avx512](signatures-without-avx512.md): Cairn checks signatures with its own vector code.
 - [national-failover](national-failover.md): The round trip between sites is a setting, and a lane's window holds a burst.
